@@ -379,3 +379,6 @@ impl Round {
         Answers { settled, found, folded: state.folded }
     }
 }
+
+#[cfg(test)]
+mod tests;

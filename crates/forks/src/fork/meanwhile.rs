@@ -38,7 +38,7 @@ struct Meanwhile<'a> {
     scouts: Vec<Cursor>,
     /// The place of the write that `appends` and `keyed` are from.
     write_at: usize,
-    has_idle_core: fn() -> bool,
+    idle_cores: fn() -> usize,
 }
 
 /// One list of the request's write, for a tree that has no low leaves.
@@ -89,8 +89,8 @@ impl Arrivals {
 impl<'a> Meanwhile<'a> {
     /// `None` if `ops` have nothing to do before their round is back. Hashing a tree before a write
     /// to it, or a reply at a time, repeats the nodes at the top. That is worth it only if the server
-    /// `has_idle_core`.
-    fn of(state: &mut State, ops: &'a [Op], has_idle_core: fn() -> bool) -> Option<Box<Self>> {
+    /// has `idle_cores`.
+    fn of(state: &mut State, ops: &'a [Op], idle_cores: fn() -> usize) -> Option<Box<Self>> {
         // Readers are validators, which soon have the hashes of a published block.
         if matches!(state.owner, Owner::Reader(_)) {
             return None;
@@ -122,7 +122,7 @@ impl<'a> Meanwhile<'a> {
             };
             match lists.next() {
                 None if is_hashed && !cursor.is_hashed() => earlier.push(cursor.lend_hashes()),
-                Some((_, items)) if spec.kind.is_indexed() && has_idle_core() => {
+                Some((_, items)) if spec.kind.is_indexed() && idle_cores() > 0 => {
                     let is_scouted = SCOUTED_KEYS.contains(&items.len())
                         && !is_foreseen
                         && lists.next().is_none()
@@ -146,7 +146,7 @@ impl<'a> Meanwhile<'a> {
         let has_work = !(earlier.is_empty() && appends.is_empty() && keyed.is_empty());
         has_work.then(|| {
             let (block, scouts) = (view.block.clone(), Vec::new());
-            Box::new(Self { block, earlier, appends, keyed, scouts, write_at, has_idle_core })
+            Box::new(Self { block, earlier, appends, keyed, scouts, write_at, idle_cores })
         })
     }
 
@@ -192,13 +192,13 @@ impl<'a> Meanwhile<'a> {
         let before = self.earlier.iter().find(is_before);
         let mut scout = Scout::new(before.unwrap_or(start).clone(), items);
         while scout.lacks_any() {
-            if before.is_some() && (self.has_idle_core)() {
-                scout.guess(block);
+            if before.is_some() {
+                scout.guess(block, (self.idle_cores)());
             }
             scout.look_up(block, &arrivals.next(start.tree).await?).await.ok()?;
         }
         if scout.append(block).await.is_ok() && before.is_some() {
-            _ = scout.hash(block, (self.has_idle_core)()).await;
+            _ = scout.hash(block, (self.idle_cores)()).await;
         }
         Some(scout.into_cursor())
     }
@@ -262,8 +262,7 @@ impl State {
     ) -> Result<()> {
         let (done, stretch) = (answers.len(), &ops[answers.len()..]);
         let has_rounds = !self.view.block.forest.base.searches_alone();
-        let meanwhile =
-            has_rounds.then(|| Meanwhile::of(self, stretch, || sched::idle_cores() > 0));
+        let meanwhile = has_rounds.then(|| Meanwhile::of(self, stretch, sched::idle_cores));
         let Some(mut meanwhile) = meanwhile.flatten() else {
             let _at_hand = self.prefetch(stretch, None).await;
             return self.run(ops, answers).await;

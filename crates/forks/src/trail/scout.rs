@@ -20,6 +20,8 @@ use std::sync::Arc;
 
 /// A chain of hashes takes as long for these as for a full vector, so fewer wait for more.
 const FEWEST_TO_GUESS: usize = 3;
+/// One narrow vector. Each level of a guess waits for the last, so a wider one takes longer.
+const LEAVES_PER_GUESS: usize = 8;
 
 pub(crate) struct Scout<'a> {
     /// Until it appends, it is where the fork is.
@@ -41,6 +43,12 @@ struct Known {
 
 fn is_open((step, known): &(&Item, Known)) -> bool {
     !step.is_empty() && known.low.is_none()
+}
+
+/// Cuts changes to old leaves for at most this many cores.
+fn pieces(changes: &[Change], cores: usize) -> impl Iterator<Item = Vec<Change>> {
+    let count = changes.len().div_ceil(LEAVES_PER_GUESS).clamp(1, cores);
+    changes.chunks(changes.len().div_ceil(count).max(1)).map(Vec::from)
 }
 
 impl<'a> Scout<'a> {
@@ -68,17 +76,17 @@ impl<'a> Scout<'a> {
         Ok(())
     }
 
-    /// Starts hashing, on another core, what the steps so far will make of their low leaves. The
+    /// Starts hashing, on idle cores, what the steps so far will make of their low leaves. The
     /// cursor must be hashed.
-    pub fn guess(&mut self, block: &Arc<Block>) {
+    pub fn guess(&mut self, block: &Arc<Block>, idle_cores: usize) {
         let (places, mut changes): (Vec<_>, Vec<_>) = self.expected(block).into_iter().unzip();
         changes.sort_unstable_by_key(|change| change.index);
         // Which of several steps has the last word on a leaf is left to the trail.
         let alone = changes.chunk_by(|a, b| a.index == b.index).filter(|same| same.len() == 1);
         let changes = Vec::from_iter(alone.flatten().copied());
-        if changes.len() >= FEWEST_TO_GUESS {
+        if changes.len() >= FEWEST_TO_GUESS && idle_cores > 0 {
             places.into_iter().for_each(|place: usize| self.steps[place].1.is_guessed = true);
-            self.start_guess(block, changes);
+            pieces(&changes, idle_cores).for_each(|piece| self.start_guess(block, piece));
         }
     }
 
@@ -139,7 +147,7 @@ impl<'a> Scout<'a> {
     }
 
     /// Hashes the point after the appended steps. The one before them must have been hashed.
-    pub async fn hash(&mut self, block: &Arc<Block>, has_idle_core: bool) -> Result<()> {
+    pub async fn hash(&mut self, block: &Arc<Block>, mut idle_cores: usize) -> Result<()> {
         let Some(before) = self.cursor.hashed.as_ref().filter(|_| !self.guesses.is_empty()) else {
             return self.cursor.hash(block).await;
         };
@@ -149,11 +157,14 @@ impl<'a> Scout<'a> {
         let mut left = Vec::from_iter(changes.iter().filter(is_left).copied());
         // The new leaves take about as long as one reply's old ones.
         let old = left.partition_point(|change| change.index < block.size(self.cursor.tree));
-        if has_idle_core && (1..left.len()).contains(&old) {
+        if idle_cores > 0 && (1..left.len()).contains(&old) {
             self.start_guess(block, left.split_off(old));
+            idle_cores -= 1;
         }
-        let mut guesses = std::mem::take(&mut self.guesses);
-        guesses.extend((!left.is_empty()).then(|| self.hash_guess(block, left).boxed()));
+        let mut pieces = pieces(&left, if old == left.len() { 1 + idle_cores } else { 1 });
+        let own = pieces.next().map(|piece| self.hash_guess(block, piece).boxed());
+        pieces.for_each(|piece| self.start_guess(block, piece));
+        let guesses = std::mem::take(&mut self.guesses).into_iter().chain(own);
         let guesses = try_join_all(guesses).await?;
         self.cursor.hash_from(guesses, changes, block).await
     }

@@ -60,20 +60,15 @@ struct Ran {
     in_series: u64,
 }
 
-async fn run(state: &mut State, ops: &[Op], has_idle_core: fn() -> bool) -> Ran {
-    run_with(state, ops, has_idle_core, &[]).await
+async fn run(state: &mut State, ops: &[Op], idle_cores: fn() -> usize) -> Ran {
+    run_with(state, ops, idle_cores, &[]).await
 }
 
 /// The round brings the low leaves of `keys`, a few at a time, and ends when the work has.
-async fn run_with(
-    state: &mut State,
-    ops: &[Op],
-    has_idle_core: fn() -> bool,
-    keys: &[Query],
-) -> Ran {
+async fn run_with(state: &mut State, ops: &[Op], idle_cores: fn() -> usize, keys: &[Query]) -> Ran {
     let forest = state.view.block.forest.clone();
     let hashes = || forest.trail_hashes.swap(0, Relaxed);
-    let (mut meanwhile, mut answers) = (Meanwhile::of(state, ops, has_idle_core), Vec::new());
+    let (mut meanwhile, mut answers) = (Meanwhile::of(state, ops, idle_cores), Vec::new());
     hashes();
     if let Some(meanwhile) = &mut meanwhile {
         let arrivals = Arrivals::default();
@@ -107,15 +102,15 @@ async fn only_the_paths_of_a_request_s_own_low_leaves_are_hashed_after_its_round
     for tree in TREES {
         let ops = [Op::Checkpoint, write(4, 50).into(), path(tree)];
         let reader = Owner::Reader(format!("{tree:?}"));
-        let plain = run(&mut fork_of(&block, reader).await, &ops, || true).await;
+        let plain = run(&mut fork_of(&block, reader).await, &ops, || 3).await;
         assert_eq!(plain.in_round, 0);
 
         let mut hashed_before = fork_of(&block, Owner::Reader("before".into())).await;
-        run(&mut hashed_before, &[path(tree)], || true).await;
-        let own = run(&mut hashed_before, &ops, || true).await.in_series;
+        run(&mut hashed_before, &[path(tree)], || 3).await;
+        let own = run(&mut hashed_before, &ops, || 3).await.in_series;
 
         let mut state = builder(&block, "builder").await;
-        let ran = run(&mut state, &ops, || true).await;
+        let ran = run(&mut state, &ops, || 3).await;
         assert_eq!(ran.answers, plain.answers);
         let all = ran.in_round + ran.in_series;
         if tree == TreeId::NOTES {
@@ -137,8 +132,8 @@ async fn a_busy_server_does_in_the_round_only_what_it_would_do_after_it() {
     for (ops, is_all_early) in
         [(vec![roots.clone()], true), (vec![write(4, 50).into(), roots], false)]
     {
-        let plain = run(&mut fork_of(&block, Owner::anyone()).await, &ops, || false).await;
-        let ran = run(&mut builder(&block, &ops.len().to_string()).await, &ops, || false).await;
+        let plain = run(&mut fork_of(&block, Owner::anyone()).await, &ops, || 0).await;
+        let ran = run(&mut builder(&block, &ops.len().to_string()).await, &ops, || 0).await;
         assert_eq!(ran.answers, plain.answers);
         assert_eq!(ran.in_round + ran.in_series, plain.in_series);
         assert!(ran.in_round > 0 && (ran.in_series == 0) == is_all_early, "{ran:?}");
@@ -152,10 +147,10 @@ async fn nothing_is_done_early_on_a_shared_trail_or_for_a_moment_that_may_not_co
     let mut state = builder(&block, "builder").await;
     let reverting = [Op::Revert, next.clone(), read.clone()];
     let many_moments = [next.clone(), read.clone(), write(5, 50).into(), read.clone()];
-    assert!(Meanwhile::of(&mut state, &reverting, || true).is_none());
-    assert!(Meanwhile::of(&mut state, &many_moments, || true).is_none());
+    assert!(Meanwhile::of(&mut state, &reverting, || 3).is_none());
+    assert!(Meanwhile::of(&mut state, &many_moments, || 3).is_none());
     let _follower = builder(&block, "builder").await;
-    assert!(Meanwhile::of(&mut state, &[next, read], || true).is_none());
+    assert!(Meanwhile::of(&mut state, &[next, read], || 3).is_none());
 }
 
 #[tokio::test]
@@ -169,14 +164,14 @@ async fn a_refused_write_leaves_nothing_of_its_notes_but_their_charge() {
         let mut plain = fork_of(&block, Owner::Reader(format!("{code}"))).await;
         let (ops, bytes) =
             ([refused.into(), path(TreeId::NOTES), Read::Sizes.into()], state.bytes());
-        let ran = run(&mut state, &ops, || true).await;
+        let ran = run(&mut state, &ops, || 3).await;
         assert_eq!(ran.answers[0].as_ref().unwrap_err().code, code);
-        assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+        assert_eq!(ran.answers, run(&mut plain, &ops, || 3).await.answers);
         assert!(state.bytes() > bytes + 1000 * 100, "{bytes}, then {}", state.bytes());
 
         let ops = [write(4, 50).into(), path(TreeId::NOTES)];
-        let ran = run(&mut state, &ops, || true).await;
-        assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+        let ran = run(&mut state, &ops, || 3).await;
+        assert_eq!(ran.answers, run(&mut plain, &ops, || 3).await.answers);
         assert_eq!(state.view.roots().await, plain.view.roots().await);
     }
 }
@@ -190,8 +185,8 @@ async fn a_write_whose_replies_come_in_turn_is_taken_and_hashed_within_its_round
         (4..).zip([path(TREES[1]), Read::Sizes.into(), path(TREES[2]), Read::Roots.into()])
     {
         let ops = [Op::Checkpoint, write(number, 50).into(), Op::Keep, read];
-        let ran = run_with(&mut state, &ops, || true, &queries(&write(number, 50))).await;
-        assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+        let ran = run_with(&mut state, &ops, || 3, &queries(&write(number, 50))).await;
+        assert_eq!(ran.answers, run(&mut plain, &ops, || 3).await.answers);
         assert_eq!(ran.in_series, 0);
     }
     assert!(!state.view.cursors.iter().any(Cursor::is_shared));
@@ -207,13 +202,13 @@ async fn a_write_that_one_tree_refuses_leaves_the_hashes_of_another_as_they_were
     refused.trees[1].1[30] = write(1, 50).trees[1].1[0];
     let (keys, bytes) = (queries(&refused), state.bytes());
     let ops = [refused.into(), Read::Roots.into()];
-    let ran = run_with(&mut state, &ops, || true, &keys).await;
+    let ran = run_with(&mut state, &ops, || 3, &keys).await;
     assert_eq!(ran.answers[0].as_ref().unwrap_err().code, Code::DuplicateKey);
-    assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+    assert_eq!(ran.answers, run(&mut plain, &ops, || 3).await.answers);
     assert!(ran.in_series * 4 < ran.in_round, "{ran:?}");
     assert!(state.bytes() > bytes);
 
     let ops = [write(4, 50).into(), Read::Roots.into()];
-    let ran = run(&mut state, &ops, || true).await;
-    assert_eq!(ran.answers, run(&mut plain, &ops, || true).await.answers);
+    let ran = run(&mut state, &ops, || 3).await;
+    assert_eq!(ran.answers, run(&mut plain, &ops, || 3).await.answers);
 }

@@ -24,7 +24,7 @@ async fn write(view: &mut View, tree: TreeId, items: &[Item]) {
 async fn scout(view: &mut View, tree: TreeId, items: &[Item], replies: &[&[Field]]) -> u64 {
     let mut scout = Scout::new(view.cursors[tree.at()].clone(), items);
     for keys in replies {
-        scout.guess(&view.block);
+        scout.guess(&view.block, 3);
         let done = try_join_all(std::mem::take(&mut scout.guesses)).await.unwrap();
         scout.guesses.extend(done.into_iter().map(|guess| async { Ok(guess) }.boxed()));
         scout.look_up(&view.block, keys).await.unwrap();
@@ -32,7 +32,7 @@ async fn scout(view: &mut View, tree: TreeId, items: &[Item], replies: &[&[Field
     view.block.forest.trail_hashes.store(0, Relaxed);
     assert!(!scout.lacks_any());
     scout.append(&view.block).await.unwrap();
-    scout.hash(&view.block, true).await.unwrap();
+    scout.hash(&view.block, 3).await.unwrap();
     let hashes = view.block.forest.trail_hashes.load(Relaxed);
     let ahead = scout.into_cursor();
     view.cursors[tree.at()].note_scout(&ahead);
@@ -116,7 +116,7 @@ async fn a_guess_does_not_stand_for_a_later_change_that_gives_the_same_leaf() {
     let first_change = scout.expected(&view.block)[0].1;
     scout.start_guess(&view.block, vec![first_change]);
     scout.append(&view.block).await.unwrap();
-    scout.hash(&view.block, false).await.unwrap();
+    scout.hash(&view.block, 0).await.unwrap();
     write(&mut within, tree, &items[..2]).await;
     write(&mut plain, tree, &items[..2]).await;
     assert_eq!(within.roots().await, plain.roots().await);
