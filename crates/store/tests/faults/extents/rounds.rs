@@ -243,7 +243,8 @@ async fn a_request_of_many_long_writes_asks_for_each_key_once_in_full_rounds() {
     // Three stretches of 8,000 keys. A key whose low leaf an earlier one has added is not asked for.
     let stretch = 8000_u64.div_ceil(512);
     assert_eq!(rounds(|n| Field::from(u64::MAX - n)).await, 3 * stretch);
-    assert_eq!(rounds(Field::from).await, stretch);
+    // The later stretches ask only for the nodes beside the tree's end.
+    assert_eq!(rounds(Field::from).await, stretch + 2);
     assert!((2 * stretch..3 * stretch).contains(&rounds(Field::from_noise).await));
     site.end().await;
 }
