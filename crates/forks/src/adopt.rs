@@ -2,19 +2,22 @@
 
 use crate::block::{Block, Groups};
 use crate::drafts::Draft;
-use crate::trail::{Change, Cursor};
+use crate::trail::{Change, Cursor, Overlay};
 use crate::view::View;
-use bytes::Bytes;
 use forkwood_sched as sched;
 use forkwood_state::layer::digest::LayerDigest;
 use forkwood_state::layer::write::TreeBody;
-use forkwood_state::record;
-use forkwood_trees::{Error, Field, Leaf, LeafIndex, Result, TreeKind, TreeState};
+use forkwood_state::layer::{frame::Frame, levels};
+use forkwood_state::record::{encode_group, group_bytes, group_leaves, group_level};
+use forkwood_trees::{Error, Field, Leaf, Result, TreeKind, TreeState};
 use futures::future::try_join_all;
+use itertools::Itertools;
 use std::convert::Infallible;
+use std::iter::repeat_n;
+use std::ops::Range;
 use std::sync::Arc;
 
-const GROUPS_PER_JOB: usize = 1024;
+const GROUPS_PER_JOB: usize = 512;
 
 impl View {
     /// Moves the cursors to where local forks have reached `states`. Returns whether all did.
@@ -40,109 +43,141 @@ impl View {
     /// The same layer, on the word of this server's disk alone.
     pub async fn draft(&self, states: &[TreeState]) -> Result<Draft> {
         let block = &self.block;
-        let body = async |(cursor, state): (Cursor, &TreeState)| {
+        let body = async |(cursor, state): (&Cursor, &TreeState)| {
             let old = block.read_groups(cursor.tree, cursor.touched_groups(block).await).await?;
-            Ok::<_, Error>(tree_body(block, cursor, *state, old).await)
+            Ok::<_, Error>(TreeChange::new(block, cursor, *state, old).await.body().await)
         };
-        let bodies = try_join_all(self.cursors.iter().cloned().zip(states).map(body)).await;
+        let bodies = try_join_all(self.cursors.iter().zip(states).map(body)).await;
         Ok(Draft::new(bodies?).await)
     }
 }
 
-/// One tree's part of the layer that leads to `state`. `old` has the groups that `cursor` touched,
-/// as they are in `block`.
-pub(crate) async fn tree_body(
-    block: &Arc<Block>,
-    cursor: Cursor,
-    state: TreeState,
-    old: Arc<Groups>,
-) -> TreeBody {
-    let kind = block.hasher(cursor.tree).kind();
-    let old_size = block.size(cursor.tree);
-    assert_eq!(cursor.size, state.size, "a layer is built from a cursor with its state");
-    let changes = Arc::new(cursor.net_changes(0).await);
-    let hashes = Arc::new({
-        let (cursor, changes) = (cursor.clone(), changes.clone());
-        let items = changes.len();
-        let hashes = move || cursor.overlay().map(|overlay| overlay.leaf_hashes(&changes));
-        sched::run_by_cost(items, hashes).await.unwrap_or_default()
-    });
-    let mut jobs = Vec::new();
-    let mut start = 0;
-    while start < changes.len() {
-        let groups = by_group(&changes[start..], kind).take(GROUPS_PER_JOB);
-        let span = start..start + groups.map(<[_]>::len).sum::<usize>();
-        start = span.end;
-        let (changes, hashes, old) = (changes.clone(), hashes.clone(), old.clone());
-        jobs.push(async move {
-            let (changes, hashes) = (&changes[span.clone()], &hashes[span]);
-            Ok::<_, Infallible>(changed_groups(kind, old_size, &old, changes, hashes))
-        });
-    }
-    let Ok(done) = sched::in_parallel(jobs).await;
-    let (positions, groups, old_hashes): (Vec<_>, Vec<_>, Vec<_>) = done.into_iter().collect();
-
-    sched::run_by_cost(16 * changes.len(), move || {
-        let added = changes.iter().filter(|c| c.index >= old_size && !c.leaf.is_empty());
-        let keys = added.map(|change| (change.leaf.key, LeafIndex(change.index))).collect();
-        let hashes = |rows: &[Vec<u64>]| cursor.overlay().map(|o| o.rows(rows)).unwrap_or_default();
-        let mut body =
-            TreeBody::new(kind, old_size, state, positions.concat(), groups, hashes, keys);
-        body.old_hashes = old_hashes.concat();
-        body
-    })
-    .await
-}
-
-fn by_group(changes: &[Change], kind: TreeKind) -> impl Iterator<Item = &[Change]> {
-    let level = record::group_level(kind);
-    changes.chunk_by(move |a, b| a.index >> level == b.index >> level)
-}
-
-/// The positions and records of the groups that differ from the block's. Leaving out those that
-/// were written back as they were makes a layer depend on the state alone, not on the way to it.
-/// Their [`TreeBody::old_hashes`] come last.
-fn changed_groups(
-    kind: TreeKind,
+/// What a hashed cursor has changed in its tree, from which any part of the layer can be made.
+pub(crate) struct TreeChange {
+    pub kind: TreeKind,
     old_size: u64,
-    old: &Groups,
-    changes: &[Change],
-    new_hashes: &[Field],
-) -> (Vec<u64>, Bytes, Vec<Field>) {
-    let mut new_hashes = new_hashes.iter().copied();
-    let width = record::group_leaves(kind);
-    let group_bytes = record::group_bytes(kind);
-    let (mut positions, mut replaced) = (Vec::new(), Vec::new());
-    let mut records = Vec::with_capacity(changes.len().min(GROUPS_PER_JOB) * group_bytes);
-    let mut leaves = vec![Leaf::EMPTY; width];
-    let mut hashes = vec![Field::ZERO; width];
-    for changes in by_group(changes, kind) {
-        let position = changes[0].index / width as u64;
-        if position * (width as u64) < old_size {
-            let (old_leaves, old_hashes) =
-                old.get(position, width).expect("touched groups were read");
-            leaves.copy_from_slice(old_leaves);
-            hashes.copy_from_slice(old_hashes);
-        } else {
-            leaves.fill(Leaf::EMPTY);
-            hashes.fill(Field::ZERO);
-        }
-        if kind == TreeKind::IndexedMap {
-            replaced.extend_from_slice(&hashes);
-        }
-        let mut differs = false;
-        for (change, hash) in changes.iter().zip(&mut new_hashes) {
-            hashes[change.index as usize % width] = hash;
-            let before = std::mem::replace(&mut leaves[change.index as usize % width], change.leaf);
-            differs |= change.index >= old_size || before != change.leaf;
-        }
-        if differs {
-            let start = records.len();
-            records.resize(start + group_bytes, 0);
-            record::encode_group(kind, position, &leaves, &hashes, &mut records[start..]);
-            positions.push(position);
-        }
-        replaced.truncate(positions.len() * width);
+    size: u64,
+    /// `None` if nothing has changed.
+    hashed: Option<Overlay>,
+    /// The groups that it touched, as they are in the block.
+    old: Arc<Groups>,
+    /// The last change to each leaf, by index, and the hashes of those leaves.
+    changes: Vec<Change>,
+    hashes: Vec<Field>,
+    pub frame: Frame,
+}
+
+impl TreeChange {
+    /// `cursor` leads to `state`. `old` has the groups that it touched, as they are in `block`.
+    pub async fn new(
+        block: &Block,
+        cursor: &Cursor,
+        state: TreeState,
+        old: Arc<Groups>,
+    ) -> Arc<Self> {
+        let (kind, old_size) = (block.hasher(cursor.tree).kind(), block.size(cursor.tree));
+        assert_eq!(cursor.size, state.size, "a layer is built from a cursor with its state");
+        let changes = cursor.net_changes(0).await;
+        let hashed = cursor.overlay().map(Overlay::copy);
+        sched::run_by_cost(changes.len(), move || {
+            let hashes = hashed.as_ref().map(|it| it.leaf_hashes(&changes)).unwrap_or_default();
+            // Leaving out the groups that were written back as they were makes a layer depend on the
+            // state alone, and not on the way to it.
+            let differs = |it: &&Change| {
+                it.index >= old_size
+                    || kind != TreeKind::IndexedMap
+                    || old_leaf(&old, kind, it.index) != it.leaf
+            };
+            let groups = changes.iter().filter(differs).map(|it| it.index >> group_level(kind));
+            let frame = Frame::new(kind, old_size, state, groups.dedup().collect());
+            Arc::new(Self { kind, old_size, size: state.size, hashed, old, changes, hashes, frame })
+        })
+        .await
     }
-    (positions, records.into(), replaced)
+
+    /// The block's leaves that it changes, as they were.
+    pub fn old_leaves(&self) -> impl Iterator<Item = (u64, Leaf)> {
+        let indices = self.changes.iter().map(|it| it.index).take_while(|&it| it < self.old_size);
+        indices.map(|index| (index, old_leaf(&self.old, self.kind, index)))
+    }
+
+    /// The portable records of the frame's groups in `span`, and for each a bit for every leaf that
+    /// was written.
+    pub fn groups(&self, span: Range<usize>) -> (Vec<u8>, Vec<u16>) {
+        let (kind, positions) = (self.kind, &self.frame.positions()[span]);
+        let (level, width) = (group_level(kind), group_leaves(kind));
+        let mut records = vec![0; positions.len() * group_bytes(kind)];
+        let (mut leaves, mut hashes) = (vec![Leaf::EMPTY; width], vec![Field::ZERO; width]);
+        let first = self.changes.partition_point(|it| it.index >> level < positions[0]);
+        let mut changes = self.changes[first..].iter().zip(&self.hashes[first..]).peekable();
+        let fill = |(&position, record): (&u64, &mut [u8])| {
+            if position << level < self.old_size {
+                let old = self.old.get(position, width).expect("touched groups were read");
+                leaves.copy_from_slice(old.0);
+                hashes.copy_from_slice(old.1);
+            } else {
+                leaves.fill(Leaf::EMPTY);
+                hashes.fill(Field::ZERO);
+            }
+            let mut written = 0;
+            while let Some((change, hash)) = changes.next_if(|it| it.0.index >> level <= position) {
+                if change.index >> level == position {
+                    let place = change.index as usize % width;
+                    (leaves[place], hashes[place]) = (change.leaf, *hash);
+                    written |= 1 << place;
+                }
+            }
+            encode_group(kind, position, &leaves, &hashes, record);
+            written
+        };
+        let written =
+            positions.iter().zip(records.chunks_mut(group_bytes(kind))).map(fill).collect();
+        (records, written)
+    }
+
+    /// The hashes of [`Frame::nodes_of`] these groups.
+    pub fn nodes(&self, span: Range<usize>) -> impl Iterator<Item = Field> {
+        let rows = levels(self.kind, self.frame.positions()[span.clone()].to_vec(), self.size);
+        let rows = self.hashed.as_ref().expect("a cursor with changes is hashed").rows(&rows);
+        // A row's first node may be above an earlier group too.
+        let own = |(row, own): (Vec<Field>, &[u64])| {
+            let shared = row.len() - own.len();
+            row.into_iter().skip(shared)
+        };
+        rows.into_iter().zip(self.frame.nodes_of(span)).flat_map(own)
+    }
+
+    /// The tree's part of the layer.
+    pub async fn body(self: Arc<Self>) -> TreeBody {
+        let make = |span: Range<usize>| {
+            let change = self.clone();
+            async move {
+                let (groups, nodes) = (change.groups(span.clone()).0, change.nodes(span.clone()));
+                Ok::<_, Infallible>(change.frame.part(span, groups, nodes))
+            }
+        };
+        let Ok(parts) =
+            sched::in_parallel(self.frame.spans(GROUPS_PER_JOB).map(make).collect()).await;
+        sched::run_by_cost(self.changes.len(), move || {
+            let mut body = self.frame.join(parts);
+            if self.kind == TreeKind::IndexedMap {
+                let width = group_leaves(self.kind);
+                for &position in self.frame.positions() {
+                    let is_old = position * (width as u64) < self.old_size;
+                    match self.old.get(position, width).filter(|_| is_old) {
+                        Some((_, hashes)) => body.old_hashes.extend_from_slice(hashes),
+                        None => body.old_hashes.extend(repeat_n(Field::ZERO, width)),
+                    }
+                }
+            }
+            body
+        })
+        .await
+    }
+}
+
+fn old_leaf(old: &Groups, kind: TreeKind, index: u64) -> Leaf {
+    let width = group_leaves(kind);
+    let (leaves, _) = old.get(index / width as u64, width).expect("touched groups were read");
+    leaves[index as usize % width]
 }

@@ -27,8 +27,8 @@ const MAX_STAGED: usize = 64;
 pub struct Draft {
     pub bodies: Vec<TreeBody>,
     pub digest: LayerDigest,
-    /// Whether the body was proved here. If not, it rests on this server's disk, and counts only if
-    /// a proved one has its digest.
+    /// Whether the body is known to be proved. If not, it rests on this server's disk, and counts
+    /// only if a proved one has its digest.
     pub is_proved: bool,
     pub staged: Mutex<Option<Staged>>,
 }
@@ -50,7 +50,8 @@ impl Draft {
         sched::run_by_cost(groups, finish).await
     }
 
-    /// One layer for all of `drafts`, each of which follows the one before. It is proved if they are.
+    /// One layer for all of `drafts`, each of which follows the one before. It is proved if they are,
+    /// and were made here.
     pub async fn merge(drafts: Vec<Arc<Self>>) -> Result<Self> {
         let merge_tree = |tree: usize| {
             let drafts = drafts.clone();
@@ -60,7 +61,8 @@ impl Draft {
             })
         };
         let bodies = try_join_all((0..drafts[0].bodies.len()).map(merge_tree)).await?;
-        let is_proved = drafts.iter().all(|draft| draft.is_proved);
+        let is_proved = drafts.iter().all(|draft| draft.is_proved)
+            && drafts.iter().flat_map(|draft| &draft.bodies).all(TreeBody::has_old_hashes);
         Ok(Self { is_proved, ..Self::new(bodies).await })
     }
 

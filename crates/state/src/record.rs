@@ -228,6 +228,11 @@ pub fn encode_group(
             bytes[69..101].copy_from_slice(leaf.value.as_bytes());
         }
     }
+    seal_group(group, record);
+}
+
+/// Gives a group's record its portable checksum.
+pub fn seal_group(group: u64, record: &mut [u8]) {
     seal(record, NodeAt { level: 0, position: group }.salt());
 }
 
@@ -254,6 +259,11 @@ impl<'a> Group<'a> {
     pub fn leaf(&self, index: u64) -> Leaf {
         let offset = index as usize & (group_leaves(self.kind) - 1);
         Self::parse_leaf(self.kind, &self.bytes[offset * leaf_bytes(self.kind)..])
+    }
+
+    /// [`Group::leaf`] of a record that has just been made, and so needs no check.
+    pub(crate) fn leaf_of_record(kind: TreeKind, record: &'a [u8], index: u64) -> Leaf {
+        Self { kind, bytes: record }.leaf(index)
     }
 
     /// The leaf at the start of `bytes`.
@@ -342,7 +352,7 @@ fn checksum(body: &[u8], salt: u64) -> [u8; CHECKSUM_BYTES] {
 }
 
 #[inline]
-const fn leaf_bytes(kind: TreeKind) -> usize {
+pub const fn leaf_bytes(kind: TreeKind) -> usize {
     match kind {
         TreeKind::AppendOnly => 32,
         TreeKind::IndexedSet => 96 + INDEX_BYTES,

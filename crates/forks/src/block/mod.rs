@@ -11,8 +11,10 @@ mod scattered;
 mod walk;
 
 pub(crate) use keys::low_of;
-pub(crate) use multiproof::{Groups, MultiProof};
-pub(crate) use partial::PartialTree;
+pub(crate) use multiproof::Groups;
+#[cfg(test)]
+pub(crate) use multiproof::MultiProof;
+pub(crate) use partial::{Nodes, PartialTree};
 pub use past::Past;
 pub(crate) use pending::{Pending, Reading};
 pub(crate) use scattered::{Content, Want};

@@ -4,9 +4,11 @@ use super::Block;
 use forkwood_sched as sched;
 use forkwood_state::record::{NodeAt, group_leaves, top_level};
 use forkwood_trees::multiproof::Shape;
-use forkwood_trees::{Error, Field, Leaf, Result, TreeId};
+use forkwood_trees::{Field, Leaf, Result, TreeId};
 use itertools::Itertools;
+use std::ops::Range;
 use std::sync::Arc;
+use xxhash_rust::xxh3::Xxh3;
 
 /// With their siblings, about a millisecond of reading.
 const GROUPS_PER_JOB: usize = 256;
@@ -18,11 +20,11 @@ pub struct Groups {
     pub(crate) positions: Vec<u64>,
     /// Those of each group in turn.
     pub(crate) leaves: Vec<Leaf>,
-    /// Those of the leaves: as stored if they were read. A peer sends none, and the proof fills them in.
+    /// Those of the leaves, as they are stored.
     pub(crate) hashes: Vec<Field>,
 }
 
-/// What a disk or a peer says about a block. [`MultiProof::verify`] decides whether it is true.
+/// What a disk or a holder says about a block. [`MultiProof::verify`] decides whether it is true.
 #[derive(Clone)]
 pub struct MultiProof {
     pub(crate) groups: Arc<Groups>,
@@ -47,6 +49,17 @@ impl Groups {
         Self { positions, leaves, hashes }
     }
 
+    /// Tells whether two servers have read the same for the groups in `span`.
+    pub(crate) fn digest(&self, span: Range<usize>) -> u64 {
+        let width = self.leaves.len() / self.positions.len().max(1);
+        let (mut hasher, leaves) = (Xxh3::new(), span.start * width..span.end * width);
+        for (leaf, hash) in self.leaves[leaves.clone()].iter().zip(&self.hashes[leaves]) {
+            let fields = [leaf.key, leaf.value, leaf.next_key, leaf.next_index.0.into(), *hash];
+            hasher.update(fields.map(Field::to_bytes).as_flattened());
+        }
+        hasher.digest()
+    }
+
     /// The `width` leaves of the group at `position`, and their hashes, if it is here.
     pub(crate) fn get(&self, position: u64, width: usize) -> Option<(&[Leaf], &[Field])> {
         let place = self.positions.binary_search(&position).ok()?;
@@ -61,49 +74,59 @@ impl Block {
         tree: TreeId,
         positions: Vec<u64>,
     ) -> Result<Arc<Groups>> {
-        Ok(self.read_with_siblings(tree, positions, false).await?.groups)
+        let job = |positions: &[u64]| {
+            let (block, positions) = (self.clone(), positions.to_vec());
+            async move { block.group_leaves(tree, &positions).await }
+        };
+        let jobs = positions.chunks(GROUPS_PER_JOB).map(job).collect();
+        let pieces = self.if_still_valid(sched::in_parallel(jobs).await)?;
+        Ok(sched::run_by_cost(positions.len(), move || {
+            let (leaves, hashes): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
+            Arc::new(Groups { positions, leaves: leaves.concat(), hashes: hashes.concat() })
+        })
+        .await)
     }
 
-    /// Reads the groups at `positions`, which ascend, and their siblings.
+    /// Reads the siblings of `groups`.
     pub(crate) async fn read_multiproof(
         self: &Arc<Self>,
         tree: TreeId,
-        positions: Vec<u64>,
+        groups: Arc<Groups>,
     ) -> Result<MultiProof> {
-        self.read_with_siblings(tree, positions, true).await
-    }
-
-    async fn read_with_siblings(
-        self: &Arc<Self>,
-        tree: TreeId,
-        positions: Vec<u64>,
-        wants_siblings: bool,
-    ) -> Result<MultiProof> {
-        let positions = Arc::new(positions);
         let job = |start: usize| {
-            let (block, positions) = (self.clone(), positions.clone());
+            let (block, groups) = (self.clone(), groups.clone());
             async move {
-                let span = start..positions.len().min(start + GROUPS_PER_JOB);
+                let span = start..groups.positions.len().min(start + GROUPS_PER_JOB);
                 let mut siblings = Vec::new();
-                if wants_siblings {
-                    let want = |level, position| siblings.push(NodeAt { level, position });
-                    block.multiproof_shape(tree).siblings(&positions, span.clone(), want);
-                }
-                let leaves = block.group_leaves(tree, &positions[span]);
-                Ok::<_, Error>(futures::try_join!(leaves, block.nodes(tree, &siblings))?)
+                let want = |level, position| siblings.push(NodeAt { level, position });
+                block.multiproof_shape(tree).siblings(&groups.positions, span, want);
+                block.nodes(tree, &siblings).await
             }
         };
-        let jobs = (0..positions.len()).step_by(GROUPS_PER_JOB).map(job).collect();
+        let jobs = (0..groups.positions.len()).step_by(GROUPS_PER_JOB).map(job).collect();
         let pieces = self.if_still_valid(sched::in_parallel(jobs).await)?;
-        let join = move || {
-            let ((leaves, hashes), siblings): ((Vec<_>, Vec<_>), Vec<_>) =
-                pieces.into_iter().unzip();
-            (leaves.concat(), hashes.concat(), siblings.concat())
-        };
-        let (leaves, hashes, siblings) = sched::run_by_cost(positions.len(), join).await;
-        let positions = Arc::unwrap_or_clone(positions);
-        let groups = Arc::new(Groups { positions, leaves, hashes });
+        let siblings = sched::run_by_cost(groups.positions.len(), move || pieces.concat()).await;
         Ok(MultiProof { groups, siblings: siblings.into() })
+    }
+
+    /// Whether each of the groups at `positions` is in the layer of one of the last `blocks` blocks.
+    pub(crate) async fn are_recent(
+        &self,
+        tree: TreeId,
+        positions: &[u64],
+        blocks: u32,
+    ) -> Result<Vec<bool>> {
+        let mut are_recent = vec![false; positions.len()];
+        let (level, layer_set) = (self.group_level(tree), self.forest.layer_set.load_full());
+        if self.pending.is_none() && self.past.is_none() {
+            let stored = positions.iter().take_while(|&group| group << level < self.size(tree));
+            let wants = Vec::from_iter(stored.map(|&position| NodeAt { level, position }));
+            let located = self.locate(&layer_set, tree, &wants, |_, _, _, _| ()).await?;
+            for (want, layer, _) in located.in_layers {
+                are_recent[want] = self.header.number.serial() - layer.number().serial() < blocks;
+            }
+        }
+        Ok(are_recent)
     }
 
     /// The leaves of the groups at `positions`, which ascend, and their hashes.

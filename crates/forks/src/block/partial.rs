@@ -6,9 +6,9 @@
 use super::Block;
 use super::multiproof::{Groups, MultiProof};
 use forkwood_sched::{self as sched, TimeSlice};
-use forkwood_state::record::NodeAt;
+use forkwood_state::record::{NodeAt, group_leaves};
 use forkwood_trees::multiproof::{Row, Shape};
-use forkwood_trees::{Field, Leaf, TreeHasher, TreeId};
+use forkwood_trees::{Field, Leaf, Result, TreeHasher, TreeId};
 use itertools::Itertools;
 use std::convert::Infallible;
 use std::ops::{Range, RangeInclusive};
@@ -24,8 +24,9 @@ const NODES_PER_JOB: RangeInclusive<usize> = 256..=1024;
 pub struct PartialTree {
     pub(crate) groups: Arc<Groups>,
     size: u64,
-    /// By level, from the leaves up. Each is in ascending pieces.
-    rows: Vec<Vec<Row>>,
+    /// From level 1 up, the positions on the groups' paths, and the hashes *beside* them. Each
+    /// level is in ascending pieces. A peer leaves out the levels that every server has.
+    rows: Vec<Vec<Nodes>>,
 }
 
 impl MultiProof {
@@ -34,7 +35,7 @@ impl MultiProof {
     pub(crate) async fn verify(self, block: &Arc<Block>, tree: TreeId) -> Option<PartialTree> {
         let (hasher, shape) = (block.hasher(tree), block.multiproof_shape(tree));
         let Shape { lowest, top, size } = shape;
-        let Self { mut groups, siblings } = self;
+        let Self { groups, siblings } = self;
         let Groups { positions, leaves, .. } = &*groups;
         let is_well_formed = positions.is_sorted_by(|a, b| a < b)
             && positions.last().is_some_and(|&last| last <= size >> lowest)
@@ -51,13 +52,11 @@ impl MultiProof {
         });
         let hashes = block.hash_row_of(tree, groups.clone(), |it| &it.leaves, TreeHasher::leaves);
         let (siblings, mut hashes) = futures::join!(siblings, hashes);
-        if groups.hashes.is_empty() {
-            Arc::make_mut(&mut groups).hashes.clone_from(&hashes);
-        } else if groups.hashes != hashes {
+        if groups.hashes != hashes {
             return None;
         }
         let siblings = Arc::new(siblings?);
-        let mut rows = Vec::<Vec<Row>>::with_capacity(top.into());
+        let mut rows = Vec::<Vec<Nodes>>::with_capacity(top.into());
         while let level = rows.len() as u8
             && level < top
         {
@@ -80,13 +79,15 @@ impl MultiProof {
             }
         }
         assert_eq!(below, [0], "the paths of a multiproof meet at its top");
+        // The groups have the leaves' hashes.
+        rows.remove(0);
         let root = hasher.lift(hashes[0], top, hasher.height());
         (root == block.header.trees[tree.at()].root).then_some(PartialTree { groups, size, rows })
     }
 }
 
 /// Ascending positions in one level, and the hashes there.
-type Nodes = (Vec<u64>, Vec<Field>);
+pub type Nodes = (Vec<u64>, Vec<Field>);
 
 /// The siblings of each level, or `None` unless there are as many as `groups` need.
 fn by_level(shape: Shape, groups: &[u64], siblings: &[Field]) -> Option<Vec<Nodes>> {
@@ -118,7 +119,7 @@ async fn climb(
     (mut positions, mut hashes): Nodes,
     levels: Range<u8>,
     siblings: &[Nodes],
-) -> (Vec<Row>, Nodes) {
+) -> (Vec<Nodes>, Nodes) {
     let (mut rows, mut time_slice) = (Vec::with_capacity(levels.len()), TimeSlice::new());
     for level in levels {
         let (beside, siblings) = &siblings[usize::from(level)];
@@ -130,29 +131,42 @@ async fn climb(
             time_slice.yield_if_due().await;
             hashes.extend(hasher.nodes(pairs));
         }
-        positions.clone_from(&row.parents);
-        rows.push(row);
+        let families = positions.chunk_by(|a, b| a >> 1 == b >> 1).zip(&row.pairs);
+        let mut beside = Vec::with_capacity(positions.len());
+        for (family, pair) in families {
+            beside.extend(family.iter().map(|position| pair[(position & 1 ^ 1) as usize]));
+        }
+        rows.push((std::mem::replace(&mut positions, row.parents), beside));
     }
     (rows, (positions, hashes))
 }
 
 impl PartialTree {
+    /// The tree that a peer has proved in `pieces`, which ascend and have the same levels.
+    pub fn of_pieces(size: u64, pieces: Vec<(Groups, Vec<Nodes>)>) -> Self {
+        let (mut groups, mut rows) = (Groups::default(), Vec::<Vec<Nodes>>::new());
+        let leaves = pieces.iter().map(|(groups, _)| groups.leaves.len()).sum();
+        groups.leaves.reserve(leaves);
+        groups.hashes.reserve(leaves);
+        for (more, levels) in pieces {
+            groups.positions.extend(more.positions);
+            groups.leaves.extend(more.leaves);
+            groups.hashes.extend(more.hashes);
+            rows.resize_with(levels.len(), Vec::new);
+            rows.iter_mut().zip(levels).for_each(|(row, piece)| row.push(piece));
+        }
+        Self { groups: groups.into(), size, rows }
+    }
+
     /// Adds what is `known` of the same tree of the same block.
     pub async fn with(self, known: Option<Arc<Self>>) -> Self {
         let Some(known) = known else { return self };
-        fn pairs(row: &[Row]) -> impl Iterator<Item = (u64, &[Field; 2])> {
-            row.iter().flat_map(|piece| piece.parents.iter().copied().zip(&piece.pairs))
+        fn nodes(row: &[Nodes]) -> impl Iterator<Item = (u64, Field)> {
+            row.iter().flat_map(|piece| piece.0.iter().copied().zip(piece.1.iter().copied()))
         }
-        let union = |(own, known): (&Vec<Row>, &Vec<Row>)| {
-            let most = own.iter().chain(known).map(|piece| piece.parents.len()).sum();
-            let mut row =
-                Row { parents: Vec::with_capacity(most), pairs: Vec::with_capacity(most) };
-            let merged = pairs(own).merge_by(pairs(known), |a, b| a.0 <= b.0);
-            for (parent, pair) in merged.dedup_by(|a, b| a.0 == b.0) {
-                row.parents.push(parent);
-                row.pairs.push(*pair);
-            }
-            vec![row]
+        let union = |(own, known): (&Vec<Nodes>, &Vec<Nodes>)| {
+            let merged = nodes(own).merge_by(nodes(known), |a, b| a.0 <= b.0);
+            vec![merged.dedup_by(|a, b| a.0 == b.0).unzip()]
         };
         sched::run_by_cost(known.groups.leaves.len(), move || Self {
             groups: Arc::new(self.groups.union(&known.groups)),
@@ -162,40 +176,48 @@ impl PartialTree {
         .await
     }
 
-    /// A node on or beside the groups' paths, or past the tree's size.
+    /// The lowest level of which it has nothing.
+    pub(crate) fn levels(&self) -> u8 {
+        self.rows.len() as u8 + 1
+    }
+
+    /// A sibling of a node on the groups' paths, or a node past the tree's size.
     #[inline]
     pub(crate) fn node(&self, hasher: &TreeHasher, at: NodeAt) -> Option<Field> {
         if at.first_leaf() >= self.size {
             return Some(hasher.zero(at.level));
         }
-        let pieces = self.rows.get(usize::from(at.level))?;
-        let begun = pieces.partition_point(|piece| piece.parents[0] <= at.position >> 1);
-        pieces[..begun].last()?.node(at.position)
+        let Some(row) = at.level.checked_sub(1) else {
+            let width = group_leaves(hasher.kind()) as u64;
+            let (_, hashes) = self.groups.get(at.position / width, width as usize)?;
+            return Some(hashes[(at.position % width) as usize]);
+        };
+        let (pieces, on_path) = (self.rows.get(usize::from(row))?, at.position ^ 1);
+        let begun = pieces.partition_point(|(positions, _)| positions[0] <= on_path);
+        let (positions, beside) = pieces[..begun].last()?;
+        Some(beside[positions.binary_search(&on_path).ok()?])
     }
 
-    /// Each key's low leaf and its index, or `None` unless all of them are here.
-    pub(crate) async fn low_leaves(self: &Arc<Self>, keys: Vec<Field>) -> Option<Vec<(u64, Leaf)>> {
-        let groups = self.groups.clone();
-        sched::run_by_cost(groups.leaves.len(), move || {
-            let Groups { positions, leaves, .. } = &*groups;
-            let filled = leaves.iter().enumerate().filter(|(_, leaf)| !leaf.is_empty());
-            let mut by_key: Vec<_> = filled.map(|(place, leaf)| (leaf.key, place)).collect();
-            by_key.sort_unstable_by_key(|&(key, _)| key);
-            let width = leaves.len() / positions.len();
-            let low_leaf = |key: &Field| {
-                let &(_, place) = by_key[..by_key.partition_point(|(it, _)| it <= key)].last()?;
-                let index = positions[place / width] * width as u64 + (place % width) as u64;
-                leaves[place].is_low_leaf_of(key).then_some((index, leaves[place]))
-            };
-            keys.iter().map(low_leaf).collect()
-        })
-        .await
+    /// [`Block::nodes`], which is asked only for those that are not here.
+    pub(crate) async fn nodes_or_block_s(
+        &self,
+        block: &Block,
+        tree: TreeId,
+        wants: &[NodeAt],
+    ) -> Result<Vec<Field>> {
+        let here = Vec::from_iter(wants.iter().map(|&at| self.node(block.hasher(tree), at)));
+        let lacking = wants.iter().zip(&here).filter(|(_, hash)| hash.is_none());
+        let lacking = Vec::from_iter(lacking.map(|(at, _)| *at));
+        let read =
+            if lacking.is_empty() { Vec::new() } else { block.nodes(tree, &lacking).await? };
+        let mut read = read.into_iter();
+        Ok(here.into_iter().filter_map(|hash| hash.or_else(|| read.next())).collect())
     }
 
     pub(crate) fn bytes(&self) -> u64 {
-        let pairs: usize = self.rows.iter().flatten().map(|row| row.pairs.capacity()).sum();
-        let pair_bytes = size_of::<u64>() + size_of::<[Field; 2]>();
-        (pairs * pair_bytes + self.groups.leaves.len() * size_of::<(Leaf, Field)>()) as u64
+        let nodes: usize = self.rows.iter().flatten().map(|(row, _)| row.capacity()).sum();
+        let leaves = self.groups.leaves.len();
+        (nodes * size_of::<(u64, Field)>() + leaves * size_of::<(Leaf, Field)>()) as u64
     }
 }
 

@@ -359,7 +359,10 @@ impl State {
     /// The fork's roots and its layer, once they are proved.
     pub async fn prove(&mut self) -> Result<(Vec<TreeState>, Arc<Draft>)> {
         self.end_run_of_reverts().await;
-        let trees = self.view.roots().await?;
+        let trees = match self.view.vouched_roots() {
+            Some(trees) => trees,
+            None => self.view.roots().await?,
+        };
         // Validators that race the proposer have only retraced what was proved.
         let View { block, cursors, .. } = &self.view;
         let is_retraced = cursors.iter().all(Cursor::is_on_proved_segment);
@@ -372,6 +375,7 @@ impl State {
             return Ok((trees, draft));
         }
         self.view.check_not_revoked()?;
+        let trees = self.view.roots().await?;
         let (view, states) = (self.view.clone(), trees.clone());
         let job = Background::start(None, async move { view.prove(&states).await.map(Arc::new) });
         let (block, states) = (&self.view.block, trees.clone());

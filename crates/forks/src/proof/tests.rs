@@ -1,6 +1,7 @@
 //! A record may be stale when a fork reads it and sound again when the proof does. Sibling blocks
 //! stand for the two moments.
 
+use crate::block::{Block, MultiProof};
 use crate::testing::TestChain;
 use crate::view::View;
 use forkwood_state::options::Options;
@@ -13,6 +14,11 @@ const TREE: TreeId = TreeId::PUBLIC_DATA;
 fn set(slots: impl IntoIterator<Item = (u64, u64)>) -> Write {
     let item = |(slot, value): (u64, u64)| Item { key: (1000 + slot).into(), value: value.into() };
     Write::default().with(TREE, slots.into_iter().map(item))
+}
+
+async fn read(block: &Arc<Block>, positions: Vec<u64>) -> MultiProof {
+    let groups = block.read_groups(TREE, positions).await.unwrap();
+    block.read_multiproof(TREE, groups).await.unwrap()
 }
 
 struct Siblings(TestChain);
@@ -37,7 +43,7 @@ async fn passes(mut used: View, real: &View, slot: u64) -> bool {
         used.roots().await.unwrap();
     }
     let (cursor, block) = (&used.cursors[TREE.at()], &real.block);
-    let proof = block.read_multiproof(TREE, cursor.touched_groups(block).await).await.unwrap();
+    let proof = read(block, cursor.touched_groups(block).await).await;
     cursor.follows_from(block, &proof.verify(block, TREE).await.unwrap().into()).await
 }
 
@@ -57,7 +63,7 @@ async fn a_trail_passes_only_if_every_leaf_and_sibling_that_it_used_is_the_block
 async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
     let blocks = Siblings::new();
     let block = blocks.block(|slot| slot).await.block;
-    let read = async || block.read_multiproof(TREE, vec![3, 33, 34, 42]).await.unwrap();
+    let read = async || read(&block, vec![3, 33, 34, 42]).await;
     let (sound, wrong) = (read().await, Field::from(12_345));
     let leaves = sound.groups.leaves.len();
     let siblings = sound.siblings.len();
@@ -66,8 +72,6 @@ async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
         let mut proof = read().await;
         let groups = Arc::make_mut(&mut proof.groups);
         let beside = Arc::make_mut(&mut proof.siblings);
-        // As from a peer, so that the leaves are judged by the root alone.
-        groups.hashes.clear();
         match change.checked_sub(2 * leaves) {
             None if change % 2 == 0 => groups.leaves[change / 2].value = wrong,
             None => groups.leaves[change / 2].next_key = wrong,
@@ -76,6 +80,8 @@ async fn a_multiproof_with_any_field_changed_added_or_missing_is_refused() {
             Some(2) => groups.positions[0] = 2,
             Some(sibling) => beside[sibling - 3] = wrong,
         }
+        // So that the leaves are judged by the root alone.
+        groups.hashes = block.hasher(TREE).leaves(&groups.leaves);
         assert!(proof.verify(&block, TREE).await.is_none(), "change {change}");
     }
 }
@@ -89,7 +95,7 @@ async fn a_large_multiproof_has_the_block_s_nodes_and_a_change_anywhere_is_refus
     let crowded = (0..2000).step_by(9).chain(2000..2500).chain((2500..last).step_by(301)).collect();
 
     for positions in [scattered, crowded] {
-        let sound = block.read_multiproof(TREE, positions.clone()).await.unwrap();
+        let sound = read(&block, positions.clone()).await;
         let proved = sound.clone().verify(&block, TREE).await.unwrap();
         let path = |group: &u64| {
             let index = 4 * group;
@@ -104,8 +110,8 @@ async fn a_large_multiproof_has_the_block_s_nodes_and_a_change_anywhere_is_refus
         for tenth in 0..10 {
             let (mut with_leaf, mut with_sibling) = (sound.clone(), sound.clone());
             let groups = Arc::make_mut(&mut with_leaf.groups);
-            groups.hashes.clear();
             groups.leaves[4 * positions.len() * tenth / 10].value = 12_345.into();
+            groups.hashes = hasher.leaves(&groups.leaves);
             Arc::make_mut(&mut with_sibling.siblings)[sound.siblings.len() * tenth / 10] = 1.into();
             assert!(with_leaf.verify(&block, TREE).await.is_none());
             assert!(with_sibling.verify(&block, TREE).await.is_none());

@@ -5,7 +5,7 @@
 
 use super::compare::goes_along;
 use super::sketch::{self, STEPS_PER_SAMPLE};
-use super::{Publication, Publications, Source};
+use super::{ANNOUNCEMENT_TIMEOUT, Publication, Publications, RUNS_PER_DEMAND, Source};
 use crate::drafts::Drafting;
 use crate::owner::Owner;
 use crate::trail::Cursor;
@@ -29,11 +29,8 @@ const READERS_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_RACING_READERS: usize = 2;
 /// After this long, a fork waits only for a publication that is still coming.
 const ORIGIN_TIMEOUT: Duration = Duration::from_secs(2);
-const RECHECK_PERIOD: Duration = Duration::from_millis(250);
-/// A server runs this many further publications unasked after a fork here has retraced one.
-const RUNS_PER_DEMAND: u32 = 4;
-/// A proposal may overtake its announcement, so a match looks again for this long before it misses.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(50);
+const RECHECK_PERIOD: Duration = Duration::from_millis(100);
+/// An announcement comes just before the segments that it names, on their own server.
 const ANNOUNCEMENT_RECHECK_PERIOD: Duration = Duration::from_millis(10);
 
 /// Whether a fork's short requests wait for publications.
@@ -88,6 +85,7 @@ impl Publications {
     ) -> bool {
         let asked = Instant::now();
         loop {
+            let admitted = self.admitted.notified();
             if let Some(publication) = self.announced_with(view, digests) {
                 self.runs_in_demand.store(RUNS_PER_DEMAND, Relaxed);
                 if !is_open_to(view, &publication.ends.borrow(), true)
@@ -100,7 +98,7 @@ impl Publications {
             if has_matched || !is_patient || asked.elapsed() >= ANNOUNCEMENT_TIMEOUT {
                 return has_matched;
             }
-            sched::timeout(ANNOUNCEMENT_RECHECK_PERIOD, std::future::pending::<()>()).await;
+            sched::timeout(ANNOUNCEMENT_RECHECK_PERIOD, admitted).await;
         }
     }
 
@@ -139,6 +137,10 @@ impl Publications {
         let awaited = likely.iter().find(|it| !it.is_open);
         let is_patient = awaited.is_some_and(|it| patience.is_for(&it.publication));
         for Likely { publication, is_long, is_open, .. } in likely {
+            if !is_long && !is_open {
+                // A fork that writes a little at a time does so to read paths in between.
+                publication.is_to_be_hashed.store(true, Relaxed);
+            }
             let running = if is_open { None } else { self.run_for(view, &publication) };
             if !is_long && !is_patient {
                 return;
@@ -208,7 +210,11 @@ impl Publications {
 /// Its steps, unless they are still missing when an ordinary one would be `limit` old.
 async fn steps_within(publication: &Publication, limit: Duration) -> Option<Bytes> {
     let left = publication.weight().stretch(limit).saturating_sub(publication.timing.age());
-    sched::timeout(left, publication.steps.as_ref()?.wait()).await?.ok()
+    let steps = publication.steps.as_ref()?.wait();
+    match &publication.source {
+        Source::Here(_) => sched::timeout(left, steps).await?.ok(),
+        Source::Elsewhere(it) => sched::timeout(left, it.while_origin_answers(steps)).await?.ok(),
+    }
 }
 
 /// Returns too if the run has failed, or the publication is not coming.

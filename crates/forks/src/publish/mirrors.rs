@@ -1,5 +1,6 @@
 //! Publications for mirrors, to which nobody announces them, and which can reach any server.
 
+use super::supply::Supply;
 use super::{Announcement, Content, Offer, Publications, gone};
 use forkwood_trees::Result;
 
@@ -26,6 +27,6 @@ impl Publications {
             Content::NewSteps => self.find(id)?.new_steps.get().cloned(),
             _ => self.find(id)?.steps.clone(),
         };
-        steps.ok_or_else(gone)?.wait().await.map(Offer::Whole)
+        Supply::of_bytes(steps.ok_or_else(gone)?.wait().await?, 0).offer(id, content).await
     }
 }

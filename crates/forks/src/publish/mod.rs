@@ -1,19 +1,26 @@
 //! Publishing: a builder makes its block known before the commit, so that all servers are ready.
 //!
-//! The builder's server opens a copy of the fork's trails to every fork, starts their proof, and
-//! announces them. Each other server fetches the steps and runs them: on its own base if that is
-//! whole, and otherwise from a multiproof of all that they need, which it checks against the base's
-//! roots. Its validators then only follow, and it has the block's layer when the commit comes. On a
-//! spread base most servers have no validators, and those fetch the origin's layer instead.
+//! The builder's server, the *origin*, opens a copy of the fork's trails to every fork, starts their
+//! proof, and announces them. A server with a whole base fetches the steps, and runs and hashes them
+//! from its own disk. On a spread base the relays each check a share of the proof, and a server
+//! does only as much as its forks have lately needed:
+//!
+//! | Its forks | It fetches, besides the steps | It hashes |
+//! |---|---|---|
+//! | Retrace no published block | The layer | Nothing |
+//! | Ask only for a block's last roots | That, the leaves that the steps change, and the verdict | Nothing |
+//! | Ask for paths, or build on the block | The proved groups and siblings | The new roots |
 //!
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
 mod abridge;
+mod checking;
 mod compare;
 mod copies;
 mod extension;
 mod find;
 mod follow;
+mod layer;
 mod mirrors;
 mod origin;
 mod payload;
@@ -21,6 +28,7 @@ mod receive;
 mod room;
 mod run;
 mod sketch;
+mod supply;
 mod timing;
 mod transfer;
 
@@ -43,15 +51,20 @@ use forkwood_trees::{BlockNumber, Code, Error, Header, Parent, Result, ServerId}
 use parking_lot::Mutex;
 use room::{admit, is_in_the_way};
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
+use supply::Offered;
 use timing::{Part, Step, Timing, Totals};
 use tokio::sync::watch;
-use transfer::{Offered, Transfer};
+use transfer::Transfer;
 
 /// An ordinary publication is kept for two slots. A segment that forks are on lives for as long as they do.
 const LIFETIME: Duration = Duration::from_secs(12);
+/// A request about a publication may overtake its announcement by this much.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(50);
+/// A server does what its forks have needed of one publication for this many more, unasked.
+const RUNS_PER_DEMAND: u32 = 4;
 
 #[derive(Default)]
 pub struct Publications {
@@ -67,6 +80,8 @@ pub struct Publications {
     hurried: Mutex<Option<BlockNumber>>,
     /// How many more publications a server of a spread base runs before any fork here needs them.
     runs_in_demand: AtomicU32,
+    /// How many more it hashes, of those that it runs.
+    hashes_in_demand: AtomicU32,
     /// How many publications of other servers have been run here.
     pub runs: Arc<AtomicU64>,
     /// How many there was no memory for.
@@ -93,6 +108,8 @@ struct Publication {
     running: Mutex<Weak<Drafting>>,
     /// Set once this server has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
+    /// Whether its run here is to hash it.
+    is_to_be_hashed: AtomicBool,
     /// When its block or a rival was committed. Only late validators need it after that.
     spent: OnceLock<Instant>,
     charge: Charge,
@@ -128,6 +145,7 @@ impl Publication {
             early_readers: Arc::default(),
             running: Mutex::default(),
             fetching_layer: OnceLock::new(),
+            is_to_be_hashed: AtomicBool::new(false),
             spent: OnceLock::new(),
         })
     }
@@ -168,19 +186,35 @@ impl Publications {
     pub async fn offer(&self, id: u128, content: Content) -> Result<Offer> {
         let publication = self.find(id)?;
         let Source::Here(contents) = &publication.source else { return Err(gone()) };
-        let pieces = contents.get(&content).ok_or_else(gone)?.clone().await?;
-        Ok(transfer::offer(&pieces, publication.announcement.relays.len()))
+        contents.get(&content).ok_or_else(gone)?.clone().await?.offer(id, content).await
     }
 
     /// Answers as the slice's origin, or as its relay.
     pub async fn slice(&self, slice: SliceId) -> Result<Bytes> {
-        match &self.find(slice.publication)?.source {
+        match &self.find_soon(slice.publication).await?.source {
             Source::Here(contents) => {
-                let content = contents.get(&slice.content).ok_or_else(gone)?.clone();
-                Ok(transfer::cut_slice(slice, &content.await?))
+                contents.get(&slice.content).ok_or_else(gone)?.clone().await?.slice(slice).await
             }
             Source::Elsewhere(transfer) => transfer.relay(slice).await,
         }
+    }
+
+    /// What a peer has announced under this id.
+    pub async fn announcement(&self, id: u128) -> Result<Announcement> {
+        Ok(self.find_soon(id).await?.announcement.clone())
+    }
+
+    async fn find_soon(&self, id: u128) -> Result<Arc<Publication>> {
+        let until_admitted = async {
+            loop {
+                let admitted = self.admitted.notified();
+                match self.find(id) {
+                    Ok(publication) => return publication,
+                    Err(_) => admitted.await,
+                }
+            }
+        };
+        sched::timeout(ANNOUNCEMENT_TIMEOUT, until_admitted).await.ok_or_else(gone)
     }
 
     fn find(&self, id: u128) -> Result<Arc<Publication>> {
@@ -218,7 +252,7 @@ impl Publications {
         drop(live);
         let part = match publication.source {
             Source::Here(_) => Part::Origin,
-            Source::Elsewhere(_) if publication.fetching_layer.get().is_some() => Part::Fetcher,
+            Source::Elsewhere(_) if publication.ends.borrow().is_empty() => Part::Fetcher,
             Source::Elsewhere(_) => Part::Runner,
         };
         publication.timing.ended(Step::Committed);
@@ -245,6 +279,11 @@ fn discard(publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
     let drafts = publication.running.lock().upgrade().into_iter().chain(fetching_layer).collect();
     sched::discard(publication);
     drafts
+}
+
+/// Variants for timing: each letter of FW_PUBLISH turns one change off.
+fn is_off(letter: char) -> bool {
+    std::env::var("FW_PUBLISH").is_ok_and(|it| it.contains(letter))
 }
 
 fn gone() -> Error {

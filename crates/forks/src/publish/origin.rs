@@ -1,30 +1,50 @@
 //! Publishing a fork of this server.
 
+use super::checking::TreeProof;
 use super::extension::{Earlier, with_checksum};
-use super::payload::encode_proof;
+use super::layer::{supply_frame, supply_parts};
+use super::payload::encode_old_leaves;
 use super::room::Need;
 use super::sketch;
+use super::supply::{Offered, Supply};
 use super::timing::{Step, Timing};
-use super::transfer::{Offered, choose_relays};
+use super::transfer::choose_relays;
 use super::{
     Announcement, Content, Encoded, Publication, Publications, PublishedCopy, Source, admit, gone,
 };
+use crate::adopt::TreeChange;
 use crate::drafts::{Draft, Drafting};
-use crate::proof::TrailProof;
+use crate::proof::Touched;
 use crate::trail::Cursor;
 use crate::view::{View, encode_steps, encode_steps_from};
 use bytes::Bytes;
 use forkwood_sched::{self as sched, Background, Share};
-use forkwood_state::layer::write;
 use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{BlockNumber, Result, ServerId, TreeId, TreeState};
+use forkwood_trees::{Error, Result, ServerId, TreeId, TreeState};
 use futures::FutureExt;
-use futures::future::{OptionFuture, join_all, maybe_done, try_join_all};
+use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
 use std::collections::HashMap;
 use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
+
+/// Where the origin leaves something that other servers may be waiting for. They fail if it never does.
+type Promise<T> = watch::Sender<Option<T>>;
+
+/// What one tree has touched and changed.
+type Reading = Background<Result<(Touched, Arc<TreeChange>)>>;
+
+/// The origin's work on a block that it has published.
+struct Proving {
+    announcement: Announcement,
+    link: Option<Link>,
+    share: Share,
+    timing: Arc<Timing>,
+    /// For each tree.
+    reading: Vec<Reading>,
+    proofs: Vec<Promise<Arc<TreeProof>>>,
+    verdict: Promise<()>,
+}
 
 impl Publications {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
@@ -45,7 +65,7 @@ impl Publications {
         let earlier = self.extended_by(view, publisher).await;
         let new_steps = (earlier.as_ref().zip(steps.clone()))
             .map(|(earlier, steps)| start_encoding_new_steps(view, &share, earlier, steps));
-        let proofs = start_reading_proofs(view, &share, earlier.as_ref());
+        let reading = start_reading(view, &trees, &share, earlier.as_ref());
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
         let announcement = Announcement {
             id: rand::random(),
@@ -60,11 +80,18 @@ impl Publications {
             digests: if peers.is_empty() { Vec::new() } else { view.digests().await },
             relays: choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it))),
         };
-        let (has_made, layer) = oneshot::channel();
-        let contents =
-            steps.clone().map(|steps| contents(view, steps, new_steps.clone(), &proofs, layer));
-        let source = Source::Here(contents.unwrap_or_default());
         let timing = Arc::new(Timing::start());
+        let proving = Proving {
+            announcement: announcement.clone(),
+            link: link.map(|(_, link)| link.clone()),
+            share: share.clone(),
+            timing: timing.clone(),
+            proofs: reading.iter().map(|_| Promise::default()).collect(),
+            reading,
+            verdict: Promise::default(),
+        };
+        let contents = steps.clone().map(|steps| proving.contents(view, steps, new_steps.clone()));
+        let source = Source::Here(contents.unwrap_or_default());
         let publication = Publication::new(
             forest,
             announcement.clone(),
@@ -86,9 +113,7 @@ impl Publications {
         timing.ended(Step::Opened);
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
-        let is_checked = publication.is_checked.clone();
-        let proving = prove(copy, trees.clone(), proofs, has_made, is_checked, timing);
-        let job = self.start(view, share, proving);
+        let job = self.start(view, share, proving.prove(copy, publication.is_checked.clone()));
         let drafting =
             forest.drafts.add(Drafting { base, trees, weight: publication.weight(), job });
         *publication.running.lock() = Arc::downgrade(&drafting);
@@ -116,17 +141,20 @@ fn start_encoding_new_steps(
     })
 }
 
-/// One multiproof for each tree.
-fn start_reading_proofs(
+fn start_reading(
     view: &View,
+    trees: &[TreeState],
     share: &Share,
     earlier: Option<&Earlier>,
-) -> Vec<Background<Result<TrailProof>>> {
+) -> Vec<Reading> {
     let start = |tree: TreeId| {
-        let (view, earlier) = (view.clone(), earlier.cloned());
+        let (view, earlier, state) = (view.clone(), earlier.cloned(), trees[tree.at()]);
         Background::start(Some(share.clone()), async move {
             let end = OptionFuture::from(earlier.map(|it| it.checked_end(&view, tree))).await;
-            view.cursors[tree.at()].read_proof(&view.block, end.flatten().as_ref()).await
+            let cursor = view.cursors[tree.at()].clone();
+            let touched = cursor.read_touched(&view.block, end.flatten().as_ref()).await?;
+            let change = TreeChange::new(&view.block, &cursor, state, touched.all().await).await;
+            Ok((touched, change))
         })
     };
     view.block.forest.trees().map(start).collect()
@@ -153,67 +181,103 @@ async fn open_copy(view: &View) -> Vec<Cursor> {
     ends
 }
 
-/// Proves the published `copy`, and sends its layer's pieces to `layer` as soon as they are made. A
-/// server uses those only if the log has their digest, which takes the proof.
-async fn prove(
-    copy: View,
-    trees: Vec<TreeState>,
-    proofs: Vec<Background<Result<TrailProof>>>,
-    layer: oneshot::Sender<Vec<Bytes>>,
-    is_checked: watch::Sender<bool>,
-    timing: Arc<Timing>,
-) -> Result<Arc<Draft>> {
-    let proofs = try_join_all(proofs.iter().map(Background::wait)).await?;
-    timing.ended(Step::ProofRead);
-    let mut making = pin!(maybe_done(async {
-        let draft = copy.draft_from(&trees, &proofs).await;
-        // Each server gives the layer a head of its own, so these numbers mean nothing.
-        let body = write::body_of(BlockNumber(0), BlockNumber(0), &draft.bodies);
-        let digest = Bytes::from(draft.digest.preamble());
-        let _none_may_want_it = layer.send([digest].into_iter().chain(body).collect());
-        timing.ended(Step::LayerMade);
-        draft
-    }));
-    // On a spread base the layer has a long way to go, so it does not queue behind the hashing.
-    if !copy.block.forest.base.searches_alone() {
-        making.as_mut().await;
+impl Proving {
+    /// Proves the published `copy`, and stages its layer.
+    async fn prove(self, copy: View, is_checked: watch::Sender<bool>) -> Result<Arc<Draft>> {
+        let Self { announcement, link, share, timing, reading, proofs, verdict } = self;
+        let check = async |(end, proof): (&Cursor, &Promise<Arc<TreeProof>>)| {
+            let (touched, _) = reading[end.tree.at()].wait().await?;
+            timing.ended(Step::ProofRead);
+            let begun = TreeProof::begin(&copy.block, end, touched, &announcement, &share).await?;
+            let begun = Arc::new(begun);
+            proof.send_replace(Some(begun.clone()));
+            begun.finish(link.as_ref(), &announcement).await
+        };
+        let checking = async {
+            try_join_all(copy.cursors.iter().zip(&proofs).map(check)).await?;
+            // The forks of this block may have been found to rest on damage in another way.
+            copy.block.if_still_valid(copy.check_not_revoked())?;
+            for end in copy.cursors.iter().filter(|end| end.count > 0) {
+                end.vouch_for(announcement.trees[end.tree.at()].root);
+            }
+            timing.ended(Step::ProofChecked);
+            verdict.send_replace(Some(()));
+            is_checked.send_replace(true);
+            Ok(())
+        };
+        let staging = async {
+            let read = try_join_all(reading.iter().map(Background::wait)).await?;
+            let changes = read.into_iter().map(|(_, change)| change).collect();
+            let draft = copy.stage_changes(&announcement.trees, changes).await;
+            timing.ended(Step::LayerStaged);
+            Ok::<_, Error>(draft)
+        };
+        let ((), draft) = futures::try_join!(checking, staging)?;
+        Ok(Arc::new(Draft { is_proved: true, ..draft }))
     }
-    let staging = async {
-        making.as_mut().await;
-        let draft = making.take_output().expect("it has ended");
-        copy.stage(&draft, &trees).await;
-        timing.ended(Step::LayerStaged);
-        Ok(draft)
-    };
-    let checking = copy.check_against(&proofs).inspect(|checked| {
-        timing.ended(Step::ProofChecked);
-        is_checked.send_replace(checked.is_ok());
-    });
-    let (draft, ()) = futures::try_join!(staging, checking)?;
-    Ok(Arc::new(Draft { is_proved: true, ..draft }))
+
+    /// What other servers can fetch. Each is made when it is first asked for, and with a whole base
+    /// only the steps usually are. None of it pins the base.
+    fn contents(
+        &self,
+        view: &View,
+        steps: Encoded,
+        new_steps: Option<Encoded>,
+    ) -> HashMap<Content, Offered> {
+        let (relays, base) = (self.announcement.relays.len(), Arc::downgrade(&view.block.bare));
+        let offer = |steps: Encoded| {
+            async move { Ok(Supply::of_bytes(steps.wait().await?, relays)) }.boxed()
+        };
+        let changes = || {
+            let reading = self.reading.clone();
+            async move {
+                let read = try_join_all(reading.iter().map(Background::wait)).await?;
+                Ok::<_, Error>(Vec::from_iter(read.into_iter().map(|(_, change)| change)))
+            }
+        };
+        let (for_leaves, for_frame, for_parts) = (changes(), changes(), changes());
+        let old_leaves = async move {
+            let trees = for_leaves.await?;
+            let groups = trees.iter().map(|tree| tree.frame.positions().len()).sum();
+            Ok(Supply::of_bytes(
+                sched::run_by_cost(groups, move || encode_old_leaves(&trees)).await,
+                relays,
+            ))
+        };
+        let frame = async move { Ok(supply_frame(&for_frame.await?, relays)) };
+        let (parent, share) = (base.clone(), self.share.clone());
+        let parts = async move { Ok(supply_parts(parent, &for_parts.await?, relays, share)) };
+        let verdict =
+            kept(&self.verdict).map(move |it| it.map(|()| Supply::of_bytes(Bytes::new(), relays)));
+        let mut contents = vec![
+            (Content::Steps, offer(steps)),
+            (Content::OldLeaves, old_leaves.boxed()),
+            (Content::Frame, frame.boxed()),
+            (Content::Layer, parts.boxed()),
+            (Content::Verdict, verdict.boxed()),
+        ];
+        contents.extend(new_steps.map(|steps| (Content::NewSteps, offer(steps))));
+        for (tree, proof) in view.block.forest.trees().zip(&self.proofs) {
+            for content in [Content::Proof(tree), Content::NewProof(tree), Content::Shares(tree)] {
+                let (proof, base, is_new) =
+                    (kept(proof), base.clone(), content == Content::NewProof(tree));
+                let supply = async move {
+                    let proof = proof.await?;
+                    proof.supply(&*base.upgrade().ok_or_else(gone)?, tree, is_new, relays)
+                };
+                contents.push((content, supply.boxed()));
+            }
+        }
+        let share = |supply: BoxFuture<'static, Result<Supply>>| {
+            supply.map(|it| it.map(Arc::new)).boxed().shared()
+        };
+        contents.into_iter().map(|(content, supply)| (content, share(supply))).collect()
+    }
 }
 
-/// What other servers can fetch. `layer` gives that in pieces. Each is encoded when it is first
-/// asked for, and with a whole base only the steps usually are.
-fn contents(
-    view: &View,
-    steps: Encoded,
-    new_steps: Option<Encoded>,
-    proofs: &[Background<Result<TrailProof>>],
-    layer: oneshot::Receiver<Vec<Bytes>>,
-) -> HashMap<Content, Offered> {
-    let offer = |steps: Encoded| async move { Ok([steps.wait().await?].into()) }.boxed();
-    let layer = async { Ok(layer.await.map_err(|_| gone())?.into()) };
-    let mut contents = vec![(Content::Steps, offer(steps)), (Content::Layer, layer.boxed())];
-    for (tree, proof) in view.block.forest.trees().zip(proofs.iter().cloned()) {
-        let kind = view.block.hasher(tree).kind();
-        let (block, new) = (Arc::downgrade(&view.block.bare), proof.clone());
-        let encode = async move |proof| Ok([encode_proof(kind, proof).await].into());
-        let whole = async move { encode(proof.wait().await?.whole(&block, tree).await?).await };
-        let new = async move { encode(new.wait().await?.read).await };
-        contents.push((Content::Proof(tree), whole.boxed()));
-        contents.push((Content::NewProof(tree), new.boxed()));
+fn kept<T: Clone>(promise: &Promise<T>) -> impl Future<Output = Result<T>> + use<T> {
+    let mut promise = promise.subscribe();
+    async move {
+        promise.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()).ok_or_else(gone)
     }
-    contents.extend(new_steps.map(|steps| (Content::NewSteps, offer(steps))));
-    contents.into_iter().map(|(content, bytes)| (content, bytes.shared())).collect()
 }

@@ -1,20 +1,20 @@
 //! Hearing of another server's publication, and running it or fetching its layer.
 
 use super::extension::fetch_steps;
-use super::run::run;
+use super::layer::fetch_layer;
+use super::run::{open_vouched, run};
 use super::timing::{Step, Timing};
 use super::transfer::Transfer;
-use super::{Announcement, Content, Publication, Publications, Source, admit, gone};
+use super::{
+    Announcement, Content, Publication, Publications, RUNS_PER_DEMAND, Source, admit, gone,
+};
 use crate::drafts::{Draft, Drafting};
 use crate::forest::Forest;
 use crate::view::View;
 use forkwood_sched::{Background, Share};
-use forkwood_state::layer::Layer;
-use forkwood_state::layer::digest::LayerDigest;
-use forkwood_state::layer::write::TreeBody;
-use forkwood_trees::{Code, Parent, Result, TreeState};
+use forkwood_trees::{Parent, Result};
 use futures::FutureExt;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 impl Publications {
@@ -57,23 +57,49 @@ impl Publications {
 
     /// Gets ready for the commit of a publication that was heard, and whose base `view` is at.
     ///
-    /// Running it takes several times the work of fetching its layer, and pays only if forks here
-    /// follow it. With a whole base every server has validators. A proposal is forked before it
+    /// Running it pays only if forks here follow it, and hashing it only if they need more hashes
+    /// than its roots. With a whole base every server has validators. A proposal is forked before it
     /// commits, for which its layer is of no use. Nor can a layer be fetched in part, for an extension.
     pub fn prepare(&self, view: &View, announcement: &Announcement) -> Result<()> {
         let publication = self.find(announcement.id)?;
-        let take_one = |runs: u32| runs.checked_sub(1);
-        let demand = self.runs_in_demand.fetch_update(Relaxed, Relaxed, take_one);
+        let live = self.live.lock().clone();
+        let note = |it: &Arc<Publication>| {
+            it.ends.borrow().iter().filter(|end| end.take_note_of_hashing()).count()
+        };
+        if live.iter().map(note).sum::<usize>() > 0 {
+            self.hashes_in_demand.store(RUNS_PER_DEMAND, Relaxed);
+        }
+        let take_one =
+            |left: &AtomicU32| left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
+        let (runs, hashes) = (take_one(&self.runs_in_demand), take_one(&self.hashes_in_demand));
         let goes_on =
             matches!(announcement.base, Parent::Proposal(_)) || announcement.extends.is_some();
-        if demand.is_ok() || goes_on || view.block.forest.base.searches_alone() {
+        let hashes = hashes
+            || runs && super::is_off('a')
+            || goes_on
+            || view.block.forest.base.searches_alone();
+        publication.is_to_be_hashed.fetch_or(hashes, Relaxed);
+        if runs || hashes {
             self.run(view, &publication);
-        } else if let Source::Elsewhere(transfer) = &publication.source {
-            let (trees, timing) = (announcement.trees.clone(), publication.timing.clone());
-            let layer = fetch_layer(view.clone(), trees, transfer.clone(), timing);
-            publication.fetching_layer.get_or_init(|| self.start_draft(view, &publication, layer));
+        } else {
+            self.fetch_layer(view, &publication);
         }
         Ok(())
+    }
+
+    /// Starts to fetch another server's layer, unless that has been done.
+    fn fetch_layer(&self, view: &View, publication: &Publication) -> Option<Arc<Drafting>> {
+        let Source::Elsewhere(transfer) = &publication.source else { return None };
+        let start = || {
+            let (trees, timing) =
+                (publication.announcement.trees.clone(), publication.timing.clone());
+            self.start_draft(
+                view,
+                publication,
+                fetch_layer(view.clone(), trees, transfer.clone(), timing),
+            )
+        };
+        publication.fetching_layer.get_or_init(start).upgrade()
     }
 
     /// Starts to run another server's publication, unless that is under way. A commit ends a run
@@ -84,13 +110,21 @@ impl Publications {
         let earlier = earlier.map(|earlier| self.as_earlier(earlier));
         let mut running = publication.running.lock();
         if running.strong_count() == 0 {
-            let run = run(
-                view.clone(),
-                publication.clone(),
-                earlier,
-                transfer.clone(),
-                self.runs.clone(),
-            );
+            let (runs, transfer) = (self.runs.clone(), transfer.clone());
+            let is_hashed = publication.is_to_be_hashed.load(Relaxed)
+                || view.block.forest.base.searches_alone()
+                || view.block.pending.is_some();
+            // Once it is spent, only late validators want it.
+            let wants_layer = !is_hashed && publication.spent.get().is_none();
+            let layer = wants_layer.then(|| self.fetch_layer(view, publication)).flatten();
+            let (base, it) = (view.clone(), publication.clone());
+            let run = async move {
+                if is_hashed || !open_vouched(&base, &it, &transfer).await? {
+                    return run(base, it, earlier, transfer, runs).await;
+                }
+                runs.fetch_add(1, Relaxed);
+                layer.ok_or_else(gone)?.job.wait().await
+            };
             *running = self.start_draft(view, publication, run);
         }
         running.upgrade()
@@ -111,30 +145,4 @@ impl Publications {
             job,
         }))
     }
-}
-
-/// The origin's layer from `view`'s block to `trees`. It is not proved until the log has its digest.
-async fn fetch_layer(
-    view: View,
-    trees: Vec<TreeState>,
-    transfer: Arc<Transfer>,
-    timing: Arc<Timing>,
-) -> Result<Arc<Draft>> {
-    let (digest, body) = LayerDigest::split_off(&transfer.fetch(Content::Layer).await?);
-    timing.ended(Step::LayerFetched);
-    let (layer, block) = (Layer::parse(body)?, &view.block);
-    let another = || Code::Corrupt.because("the publisher's server sent another layer");
-    let bodies = layer.trees().map(|tree| TreeBody::of(&layer, tree));
-    let bodies = bodies.collect::<Result<Vec<_>>>()?;
-    let expected = block.header.trees.iter().map(|old| old.size).zip(trees.iter().copied());
-    if !bodies.iter().map(TreeBody::transition).eq(expected) {
-        return Err(another());
-    }
-    let draft = Arc::new(Draft::new(bodies).await);
-    if Some(draft.digest) != digest {
-        return Err(another());
-    }
-    view.stage(&draft, &trees).await;
-    timing.ended(Step::LayerStaged);
-    Ok(draft)
 }

@@ -1,27 +1,87 @@
 //! Running another server's publication, so that forks here can follow it and its layer is ready.
 
 use super::extension::Earlier;
-use super::payload::decode_proof;
+use super::payload::{decode_old_leaves, decode_proof, malformed};
 use super::timing::Step;
-use super::transfer::Transfer;
+use super::transfer::{Coming, Transfer};
 use super::{Content, Publication, gone};
-use crate::adopt::tree_body;
-use crate::block::Groups;
+use crate::adopt::TreeChange;
+use crate::block::{Groups, PartialTree};
 use crate::drafts::Draft;
 use crate::proof::prove_trail;
 use crate::trail::{Cursor, StepList, TrailedBlock};
 use crate::view::{View, decode_steps};
 use forkwood_sched as sched;
-use forkwood_state::layer::write::TreeBody;
-use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
+use forkwood_trees::{Code, Error, Leaf, Result, TreeId, TreeState};
 use futures::{FutureExt, future::BoxFuture, future::Shared};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-type StepsByTree = Arc<Vec<StepList>>;
+type Steps = Shared<BoxFuture<'static, Result<Arc<Vec<StepList>>>>>;
 
-/// Adds one to `runs` if it succeeds.
+fn decoded_steps(view: &View, publication: &Publication) -> Result<Steps> {
+    let (forest, encoded) =
+        (view.block.forest.clone(), publication.steps.clone().ok_or_else(gone)?);
+    let steps = async move {
+        let bytes = encoded.wait().await?;
+        let decode =
+            sched::run_by_cost(bytes.len() / 256, move || decode_steps(&forest.genesis, &bytes));
+        decode.await.map(Arc::new)
+    };
+    Ok(steps.boxed().shared())
+}
+
+/// Runs the steps on the leaves that the origin sends, and hashes nothing. They open only with the
+/// origin's verdict, by which those leaves and the announced roots have been proved. Returns false,
+/// and opens nothing, if a fork has meanwhile shown that the block must be hashed after all.
+pub(super) async fn open_vouched(
+    view: &View,
+    publication: &Publication,
+    transfer: &Arc<Transfer>,
+) -> Result<bool> {
+    let (trees, timing) = (&publication.announcement.trees, &publication.timing);
+    let running = async {
+        let old = transfer.clone().fetch(Content::OldLeaves);
+        let (old, steps) = futures::try_join!(old, decoded_steps(view, publication)?)?;
+        timing.ended(Step::ProofFetched);
+        let run_tree = |(start, old): (Cursor, Vec<(u64, Leaf)>)| {
+            let (block, steps) = (view.block.clone(), steps.clone());
+            async move {
+                let steps = &steps[start.tree.at()];
+                if steps.len() == 0 {
+                    return Ok(start);
+                }
+                start
+                    .run_on_leaves(&block, steps, old)
+                    .await?
+                    .ok_or_else(|| unsound("too few leaves"))
+            }
+        };
+        let starts = view.cursors.iter().cloned().zip(decode_old_leaves(&view.block, &old)?);
+        sched::in_parallel(starts.map(run_tree).collect())
+            .await
+            .inspect(|_| timing.ended(Step::StepsRun))
+    };
+    let verdict =
+        transfer.clone().fetch(Content::Verdict).inspect(|_| timing.ended(Step::ProofChecked));
+    let (ends, _) = futures::try_join!(running, verdict)?;
+    if publication.is_to_be_hashed.load(Relaxed) {
+        return Ok(false);
+    }
+    if !ends.iter().map(|end| end.size).eq(trees.iter().map(|state| state.size)) {
+        return Err(unsound("steps that do not give its sizes"));
+    }
+    for end in ends.iter().filter(|end| end.count > 0) {
+        end.vouch_for(trees[end.tree.at()].root);
+        end.open_to_all(&view.block);
+    }
+    publication.ends.send_replace(ends);
+    timing.ended(Step::Opened);
+    Ok(true)
+}
+
+/// Runs the steps and hashes them. Adds one to `runs` if it succeeds.
 pub(super) async fn run(
     view: View,
     publication: Arc<Publication>,
@@ -30,15 +90,7 @@ pub(super) async fn run(
     runs: Arc<AtomicU64>,
 ) -> Result<Arc<Draft>> {
     let (block, trees) = (&view.block, &publication.announcement.trees);
-    let forest = block.forest.clone();
-    let encoded = publication.steps.clone().ok_or_else(gone)?;
-    let steps = async move {
-        let bytes = encoded.wait().await?;
-        let decode =
-            sched::run_by_cost(bytes.len() / 256, move || decode_steps(&forest.genesis, &bytes));
-        decode.await.map(Arc::new)
-    };
-    let steps = steps.boxed().shared();
+    let steps = decoded_steps(&view, &publication)?;
     let mut starts = view.cursors.clone();
     if let Some(earlier) = earlier {
         for start in &mut starts {
@@ -61,18 +113,15 @@ pub(super) async fn run(
     // Validators repeat the look-ups and the hashing until their trees are open, so that goes
     // first.
     let Ok(opened) = sched::in_parallel(starts.into_iter().map(open_tree).collect()).await;
-    let bodies = opened.into_iter().map(|(end, run)| run.body(end)).collect();
-    let bodies = sched::in_parallel(bodies).await;
-    let bodies = bodies.inspect_err(|error| {
+    let changes = opened.into_iter().map(|(end, run)| run.change(end)).collect();
+    let changes = sched::in_parallel(changes).await.inspect_err(|error| {
         tracing::warn!(%error, base = %block.header.number, "a published block was not run");
     })?;
     publication.is_checked.send_replace(true);
     // The base may have been dropped meanwhile, so only the ways that were taken can tell.
-    let is_proved = bodies.iter().all(|(_, is_proved)| *is_proved);
-    let bodies = bodies.into_iter().map(|(body, _)| body).collect();
-    let draft = Arc::new(Draft { is_proved, ..Draft::new(bodies).await });
-    publication.timing.ended(Step::LayerMade);
-    view.stage(&draft, trees).await;
+    let is_proved = changes.iter().all(|(_, is_proved)| *is_proved);
+    let changes = changes.into_iter().map(|(change, _)| change).collect();
+    let draft = Arc::new(Draft { is_proved, ..view.stage_changes(trees, changes).await });
     publication.timing.ended(Step::LayerStaged);
     runs.fetch_add(1, Relaxed);
     Ok(draft)
@@ -85,7 +134,7 @@ struct TreeRun {
     start: Cursor,
     /// What the steps must lead to.
     state: TreeState,
-    steps: Shared<BoxFuture<'static, Result<StepsByTree>>>,
+    steps: Steps,
     publication: Arc<Publication>,
     transfer: Arc<Transfer>,
 }
@@ -117,8 +166,8 @@ impl TreeRun {
         Some(end)
     }
 
-    /// The tree's part of the layer, and whether all its old records were proved against a root.
-    async fn body(self, opened: Option<Cursor>) -> Result<(TreeBody, bool)> {
+    /// What the steps change, and whether all its old records were proved against a root.
+    async fn change(self, opened: Option<Cursor>) -> Result<(Arc<TreeChange>, bool)> {
         let Self { ref block, tree, state, .. } = self;
         let ((end, old), is_proved) = if self.has_no_steps().await {
             let end = Cursor::start(block, tree);
@@ -131,7 +180,7 @@ impl TreeRun {
         } else {
             (self.on_proof().await?, true)
         };
-        Ok((tree_body(block, end, state, old).await, is_proved))
+        Ok((TreeChange::new(block, &end, state, old).await, is_proved))
     }
 
     /// Gives the hashed end of the steps, and the groups that they touch as the block has them.
@@ -152,31 +201,35 @@ impl TreeRun {
     async fn check_root_on_own_base(&self, end: &mut Cursor) -> Result<()> {
         let block = &self.block;
         if end.state(block).await? != self.state {
-            prove_trail(block, end, end.read_proof(block, None).await?).await?;
+            prove_trail(block, end, end.read_touched(block, None).await?).await?;
             return Err(unsound("steps that do not give its root"));
         }
         Ok(())
     }
 
-    /// [`TreeRun::on_own_base`] from the origin's multiproof, without reading the base. Nothing
-    /// of that is used before it has hashed to the base's root.
+    /// [`TreeRun::on_own_base`] from groups and siblings that other servers have proved.
     async fn on_proof(&self) -> Result<(Cursor, Arc<Groups>)> {
         let Self { ref block, tree, .. } = *self;
         let start = self.start();
         let known = start.proved();
         let content = if known.is_some() { Content::NewProof(tree) } else { Content::Proof(tree) };
-        let bytes = self.transfer.clone().fetch(content).await?;
-        let proof = decode_proof(block.hasher(tree).kind(), bytes).await?;
+        let decode = |coming: Coming| {
+            let block = block.clone();
+            async move { decode_proof(&block, tree, &coming.bytes().await?).ok_or_else(malformed) }
+        };
+        let coming = self.transfer.clone().slices(content).await?;
+        let pieces = sched::in_parallel(coming.into_iter().map(decode).collect()).await?;
         let timing = &self.publication.timing;
         timing.ended(Step::ProofFetched);
-        let proved = proof.verify(block, tree).await;
-        let proved =
-            proved.ok_or_else(|| unsound("records that do not hash to the base's root"))?;
+        let (size, groups) = (block.size(tree), pieces.iter().map(|it| it.0.positions.len()).sum());
+        let proved = sched::run_by_cost(groups, move || PartialTree::of_pieces(size, pieces)).await;
         let proved = Arc::new(proved.with(known).await);
-        timing.ended(Step::ProofChecked);
-        let steps = self.steps.clone().await?;
-        let end = start.run_on_proof(block, &steps[tree.at()], &proved).await?;
+        let (steps, level) = (self.steps.clone().await?, block.group_level(tree));
+        let indices = proved.groups.positions.iter().flat_map(|it| it << level..(it + 1) << level);
+        let old = indices.zip(proved.groups.leaves.iter().copied()).collect();
+        let end = start.run_on_leaves(block, &steps[tree.at()], old).await?;
         let mut end = end.ok_or_else(|| unsound("too few leaves"))?;
+        end.attach_if_published(&proved);
         timing.ended(Step::StepsRun);
         if end.touched_groups(block).await != proved.groups.positions {
             return Err(unsound("other groups than its steps touch"));

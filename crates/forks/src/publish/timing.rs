@@ -17,7 +17,6 @@ pub(super) enum Step {
     Hashed,
     /// Forks here can follow it.
     Opened,
-    LayerMade,
     LayerFetched,
     LayerStaged,
     Committed,
@@ -96,7 +95,6 @@ impl Step {
             Self::StepsRun => "steps_run",
             Self::Hashed => "hashed",
             Self::Opened => "opened",
-            Self::LayerMade => "layer_made",
             Self::LayerFetched => "layer_fetched",
             Self::LayerStaged => "layer_staged",
             Self::Committed => "committed",

@@ -1,30 +1,40 @@
 //! Moving a publication's bytes from its origin to any number of servers.
 //!
-//! The bytes are cut into slices, and each slice has another server as its *relay*. The relay gets
-//! it from the origin and gives it to all who ask. So no server sends much more than one copy,
-//! and every byte makes two hops, however large the cluster is.
+//! The bytes come in slices, and each slice has another server as its *relay*. The relay gets it
+//! from the origin and gives it to all who ask. So no server sends much more than one copy, and
+//! every byte makes two hops, however large the cluster is. A slice is made when it is asked for,
+//! and is used as soon as it has come.
 
+use super::gone;
+use super::supply::unseal;
 use bytes::Bytes;
 use forkwood_transfer::peers::publication::{Content, Offer, SliceId};
-use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{Code, Result, ServerId};
-use futures::future::{BoxFuture, OptionFuture, Shared};
+use forkwood_transfer::peers::{Link, Request, encode};
+use forkwood_trees::{Result, ServerId};
+use futures::future::{BoxFuture, Shared, try_join_all};
 use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::ops::Range;
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
 
-const SLICE_BYTES: usize = 512 << 10;
-/// The slices fetched at once. More would only queue in the receiver's network, in front of its
-/// clients' requests.
-const SLICES_IN_FLIGHT: usize = 8;
-/// The origin sends the bytes itself if that takes no more than this for all servers together.
-const MAX_DIRECT_BYTES: usize = 4 << 20;
+/// With one slice for each relay, the origin would idle while those pass them on.
+const SLICES_IN_FLIGHT_PER_RELAY: usize = 2;
+const MIN_SLICES_IN_FLIGHT: usize = 8;
 /// A relay may be down, so after this the next source is asked too.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(750);
+/// The second source is asked as soon as the other slices have stopped coming for this long.
+const STALL: Duration = Duration::from_millis(150);
+/// While anything is being fetched, the origin is hailed this often.
+const HAIL_PERIOD: Duration = Duration::from_millis(200);
+/// An origin that has left a hail unanswered for this long counts as silent, until it answers.
+const HAIL_TIMEOUT: Duration = Duration::from_millis(700);
+
+pub(super) type Slice = Shared<BoxFuture<'static, Result<Bytes>>>;
 
 /// One publication as a server other than its origin fetches it, and relays it.
 pub(super) struct Transfer {
@@ -33,14 +43,21 @@ pub(super) struct Transfer {
     publication: u128,
     origin: ServerId,
     relays: Vec<ServerId>,
-    /// The slices that this server has asked of the origin.
-    relayed: Mutex<HashMap<SliceId, Shared<BoxFuture<'static, Result<Bytes>>>>>,
-    /// Held while a proof's slices come, so that one tree is checked while the next travels.
-    proof_turn: tokio::sync::Mutex<()>,
+    /// The slices that this server has asked of the origin, and the shares that it has checked.
+    relayed: watch::Sender<HashMap<SliceId, Slice>>,
+    /// Held by the one fetch that hails the origin.
+    hailing: tokio::sync::Mutex<()>,
+    is_origin_silent: watch::Sender<bool>,
 }
 
-/// Some content on its origin, once it is ready. Joining its pieces would delay the first slice.
-pub(super) type Offered = Shared<BoxFuture<'static, Result<Arc<[Bytes]>>>>;
+/// A slice that is on its way. It is not fetched once this is dropped.
+pub(super) struct Coming(oneshot::Receiver<Result<Bytes>>);
+
+impl Coming {
+    pub async fn bytes(self) -> Result<Bytes> {
+        self.0.await.map_err(|_| gone())?
+    }
+}
 
 /// Those of `peers` that are to pass a publication on. Every receiver waits for the slowest of them.
 ///
@@ -53,137 +70,174 @@ pub(super) fn choose_relays(
     if 2 * well.len() >= peers.len() { well } else { peers.to_vec() }
 }
 
-pub(super) fn offer(pieces: &[Bytes], relays: usize) -> Offer {
-    let bytes: usize = pieces.iter().map(Bytes::len).sum();
-    if bytes <= MAX_DIRECT_BYTES / relays.max(1) {
-        Offer::Whole(cut(pieces, 0..bytes))
-    } else {
-        Offer::Sliced { bytes: bytes as u64 }
-    }
-}
-
-/// What the `pieces` have of these bytes.
-fn cut(pieces: &[Bytes], wanted: Range<usize>) -> Bytes {
-    let mut start = 0;
-    let parts = pieces.iter().map(|piece| {
-        let within = |at: usize| at.saturating_sub(start).min(piece.len());
-        let part = piece.slice(within(wanted.start)..within(wanted.end));
-        start += piece.len();
-        part
-    });
-    match &Vec::from_iter(parts.filter(|part| !part.is_empty()))[..] {
-        [only] => only.clone(),
-        parts => parts.concat().into(),
-    }
-}
-
-/// One slice of some content, which is empty past the end.
-pub(super) fn cut_slice(slice: SliceId, pieces: &[Bytes]) -> Bytes {
-    cut(pieces, bytes_of(slice))
-}
-
-fn bytes_of(slice: SliceId) -> Range<usize> {
-    let start = slice.number as usize * SLICE_BYTES;
-    start..start + SLICE_BYTES
-}
-
 /// Whom to ask, in order: two relays and then the origin. If every receiver turned to the
 /// origin as soon as one relay was slow, it would send a copy to each just when the network is
-/// full.
-fn sources(slice: SliceId, origin: ServerId, relays: &[ServerId]) -> Vec<ServerId> {
+/// full. A share is only at the relay that was asked to check it.
+pub(super) fn sources(slice: SliceId, origin: ServerId, relays: &[ServerId]) -> Vec<ServerId> {
     // Each content starts at another relay, so that short ones do not all fall to the same few.
-    let first = xxhash_rust::xxh3::xxh3_64(&forkwood_transfer::peers::encode(&SliceId {
-        number: 0,
-        ..slice
-    }));
+    let first = xxhash_rust::xxh3::xxh3_64(&encode(&SliceId { number: 0, ..slice }));
     let place = (first as u32) as usize + slice.number as usize;
-    let relays = (0..relays.len().min(2)).map(|next| relays[(place + next) % relays.len()]);
-    relays.chain([origin]).collect()
+    let count = relays.len().min(if matches!(slice.content, Content::Shares(_)) { 1 } else { 2 });
+    (0..count).map(|next| relays[(place + next) % relays.len()]).chain([origin]).collect()
 }
 
 impl Transfer {
-    pub fn has_a_silent_origin(&self) -> bool {
-        self.link.peers.has_fallen_silent(self.origin)
-    }
-
     pub fn new(
         (me, link): &(ServerId, Link),
         publication: u128,
         origin: ServerId,
         relays: Vec<ServerId>,
     ) -> Arc<Self> {
-        let (relayed, proof_turn) = Default::default();
-        Arc::new(Self {
-            link: link.clone(),
-            me: *me,
-            publication,
-            origin,
-            relays,
-            relayed,
-            proof_turn,
-        })
+        let (link, me, (relayed, hailing, is_origin_silent)) =
+            (link.clone(), *me, Default::default());
+        Arc::new(Self { link, me, publication, origin, relays, relayed, hailing, is_origin_silent })
     }
 
-    /// Waits until the origin has `content`, and fetches it.
+    pub fn has_a_silent_origin(&self) -> bool {
+        *self.is_origin_silent.borrow() || self.link.peers.has_fallen_silent(self.origin)
+    }
+
+    /// Fails `work` if the origin falls silent first.
+    pub async fn while_origin_answers<T>(
+        &self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let mut is_silent = self.is_origin_silent.subscribe();
+        tokio::select! {
+            biased;
+            done = work => done,
+            _ = is_silent.wait_for(|is_silent| *is_silent) => Err(gone()),
+        }
+    }
+
+    /// Waits until the origin has `content`, and fetches all of it.
     pub async fn fetch(self: Arc<Self>, content: Content) -> Result<Bytes> {
-        let runtime = self.link.runtime.clone();
-        let fetching = runtime.spawn(async move { self.fetch_slices(content).await });
-        fetching.await.map_err(|_| Code::Unavailable.because("the runtime has stopped"))?
+        let slices =
+            try_join_all(self.slices(content).await?.into_iter().map(Coming::bytes)).await?;
+        Ok(if let [only] = &slices[..] { only.clone() } else { slices.concat().into() })
     }
 
-    /// A slice from the origin, which is asked for it once.
-    pub fn relay(&self, slice: SliceId) -> impl Future<Output = Result<Bytes>> + use<> {
-        let ask = || self.link.ask_raw(self.origin, &Request::Slice(slice)).boxed().shared();
-        self.relayed.lock().entry(slice).or_insert_with(ask).clone()
-    }
-
-    async fn fetch_slices(&self, content: Content) -> Result<Bytes> {
-        let publication = self.publication;
-        let bytes = match self.link.ask(self.origin, &Request::Offer(publication, content)).await? {
-            Offer::Whole(bytes) => return Ok(bytes),
-            Offer::Sliced { bytes } => bytes,
-        };
-        let is_proof = matches!(content, Content::Proof(_));
-        let _turn = OptionFuture::from(is_proof.then(|| self.proof_turn.lock())).await;
-        // Each receiver starts at another slice, so that all relays are at work from the start.
-        let count = bytes.div_ceil(SLICE_BYTES as u64) as u32;
-        let first = rand::random_range(0..count.max(1));
-        let numbers = stream::iter((first..count).chain(0..first));
-        let fetch = |number| {
-            let id = SliceId { publication, content, number };
-            self.fetch_slice(id).map_ok(move |slice| (bytes_of(id), slice))
-        };
-        let mut slices = numbers.map(fetch).buffer_unordered(SLICES_IN_FLIGHT);
-        let mut whole = vec![0; bytes as usize];
-        // Each is put in place while the others travel.
-        while let Some((Range { start, end }, slice)) = slices.try_next().await? {
-            let place = &mut whole[start..end.min(bytes as usize)];
-            if place.len() != slice.len() {
-                return Err(Code::Corrupt.because("a slice of a publication has the wrong length"));
+    /// Starts to fetch `content` at once, and gives its slices as soon as the origin has it.
+    pub fn slices(self: Arc<Self>, content: Content) -> impl Future<Output = Result<Vec<Coming>>> {
+        let (offered, coming) = oneshot::channel();
+        self.link.runtime.clone().spawn(async move {
+            tokio::select! {
+                biased;
+                () = self.fetch_slices(content, offered) => {}
+                never = self.hail_origin() => match never {},
             }
-            place.copy_from_slice(&slice);
-        }
-        Ok(whole.into())
+        });
+        async { coming.await.map_err(|_| gone())? }
     }
 
-    async fn fetch_slice(&self, slice: SliceId) -> Result<Bytes> {
-        let ask = |source| match source == self.me {
-            true => self.relay(slice).boxed(),
-            false => self.link.ask_raw(source, &Request::Slice(slice)).boxed(),
-        };
-        let mut sources = sources(slice, self.origin, &self.relays).into_iter();
-        let mut asked = FuturesUnordered::new();
+    /// A slice from the origin, which is asked for it once, or a share that is checked here.
+    pub async fn relay(&self, slice: SliceId) -> Result<Bytes> {
+        let mut relayed = self.relayed.subscribe();
+        if !matches!(slice.content, Content::Shares(_)) {
+            let ask = || self.link.ask_raw(self.origin, &Request::Slice(slice)).boxed().shared();
+            self.relayed.send_if_modified(|relayed| {
+                relayed.entry(slice).or_insert_with(ask);
+                false
+            });
+        }
+        // A request for a share may overtake the claim.
+        let found =
+            relayed.wait_for(|it| it.contains_key(&slice)).map(|it| Some(it.ok()?[&slice].clone()));
+        timeout(RELAY_TIMEOUT, found).await.ok().flatten().ok_or_else(gone)?.await
+    }
+
+    pub fn keep_share(&self, share: SliceId, bytes: Slice) {
+        self.relayed.send_modify(|relayed| drop(relayed.insert(share, bytes)));
+    }
+
+    /// A frozen origin looks like one that is slow to make its content, but for this.
+    async fn hail_origin(&self) -> Infallible {
+        let _turn = self.hailing.lock().await;
         loop {
-            asked.extend(sources.next().map(ask));
-            match tokio::time::timeout(RELAY_TIMEOUT, asked.next()).await {
-                Ok(Some(Ok(bytes))) => return Ok(bytes),
-                Ok(Some(Err(error))) if asked.is_empty() && sources.len() == 0 => {
-                    return Err(error);
+            sleep(HAIL_PERIOD).await;
+            let mut answer = self.link.ask_raw(self.origin, &Request::Hail).boxed();
+            if timeout(HAIL_TIMEOUT, &mut answer).await.is_err() {
+                self.is_origin_silent.send_replace(true);
+                if answer.await.is_err() {
+                    continue;
                 }
-                Ok(None) => unreachable!("the last failure is returned"),
-                Ok(Some(Err(_))) | Err(_) => {}
+            }
+            self.is_origin_silent.send_replace(false);
+        }
+    }
+
+    async fn fetch_slices(
+        &self,
+        content: Content,
+        mut offered: oneshot::Sender<Result<Vec<Coming>>>,
+    ) {
+        let publication = self.publication;
+        let offer = tokio::select! {
+            offer = self.link.ask(self.origin, &Request::Offer(publication, content)) => offer,
+            () = offered.closed() => return,
+        };
+        let (content, count) = match offer {
+            Ok(Offer::Sliced(content, count)) => (content, count),
+            Ok(Offer::Whole(bytes)) => {
+                let (arrived, whole) = oneshot::channel();
+                _ = arrived.send(unseal(SliceId { publication, content, number: 0 }, bytes));
+                self.is_origin_silent.send_replace(false);
+                return drop(offered.send(Ok(vec![Coming(whole)])));
+            }
+            Err(error) => return drop(offered.send(Err(error))),
+        };
+        self.is_origin_silent.send_replace(false);
+        let (arrivals, coming): (Vec<_>, Vec<_>) = (0..count).map(|_| oneshot::channel()).unzip();
+        drop(offered.send(Ok(coming.into_iter().map(Coming).collect())));
+        let last_arrival = Mutex::new(None);
+        let fetch = |(number, mut arrived): (u32, oneshot::Sender<Result<Bytes>>)| {
+            let fetching =
+                self.fetch_slice(SliceId { publication, content, number }, &last_arrival);
+            async move {
+                tokio::select! {
+                    biased;
+                    () = arrived.closed() => {}
+                    slice = fetching => drop(arrived.send(slice)),
+                }
+            }
+        };
+        let in_flight = MIN_SLICES_IN_FLIGHT.max(SLICES_IN_FLIGHT_PER_RELAY * self.relays.len());
+        stream::iter((0..).zip(arrivals)).for_each_concurrent(in_flight, fetch).await;
+    }
+
+    /// `last_arrival` is that of any slice of the same content.
+    async fn fetch_slice(
+        &self,
+        slice: SliceId,
+        last_arrival: &Mutex<Option<Instant>>,
+    ) -> Result<Bytes> {
+        let ask = async |source| match source == self.me {
+            true => unseal(slice, self.relay(slice).await?),
+            false => unseal(slice, self.link.ask_raw(source, &Request::Slice(slice)).await?),
+        };
+        let sources = sources(slice, self.origin, &self.relays);
+        let (mut asked, mut failure) = (FuturesUnordered::new(), gone());
+        for (tried, &source) in sources.iter().enumerate() {
+            asked.push(ask(source));
+            let (since, is_last) = (Instant::now(), tried + 1 == sources.len());
+            let has_stalled = || last_arrival.lock().is_some_and(|at| at.elapsed() >= STALL);
+            while !asked.is_empty() {
+                match timeout(STALL, asked.next()).await {
+                    Ok(Some(Ok(bytes))) => {
+                        *last_arrival.lock() = Some(Instant::now());
+                        return Ok(bytes);
+                    }
+                    Ok(Some(Err(error))) if is_last => failure = error,
+                    Ok(_) => break,
+                    Err(_) if is_last => {}
+                    Err(_) if since.elapsed() >= RELAY_TIMEOUT || tried == 0 && has_stalled() => {
+                        break;
+                    }
+                    Err(_) => {}
+                }
             }
         }
+        Err(failure)
     }
 }
 
@@ -197,15 +251,6 @@ fn slices_are_dealt_evenly_and_each_has_two_relays_before_the_origin() {
         assert_eq!(sources.iter().filter(|sources| sources[0] == *relay).count(), 2);
     }
     assert!(sources.iter().all(|it| it.len() == 3 && it[0] != it[1] && it[2] == origin));
-}
-
-#[test]
-fn a_cut_has_the_same_bytes_wherever_the_pieces_end() {
-    let whole = Bytes::from_iter(0..10);
-    let pieces = [0..3, 3..3, 3..4, 4..10].map(|piece| whole.slice(piece));
-    for (start, end) in (0..12).flat_map(|end| (0..=end).map(move |start| (start, end))) {
-        assert_eq!(cut(&pieces, start..end), whole.slice(start.min(10)..end.min(10)));
-    }
 }
 
 #[test]

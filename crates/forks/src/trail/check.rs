@@ -5,16 +5,17 @@
 
 use super::Cursor;
 use super::log::{Change, Effect};
-use super::node::{Node, fingerprint};
-use crate::block::{Block, PartialTree};
+use super::node::fingerprint;
+use crate::block::{Block, Groups, PartialTree};
 use forkwood_sched as sched;
 use forkwood_state::record::{NodeAt, group_level};
 use forkwood_trees::{Leaf, TreeHasher, TreeKind};
-use std::collections::VecDeque;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 
-/// The items of one job, which with their siblings are about half a millisecond of checking.
-const ITEMS_PER_JOB: usize = 1024;
+/// With their siblings, about half a millisecond of checking.
+const RUNS_PER_JOB: usize = 512;
 
 impl Cursor {
     /// The groups that a proof of this trail needs: the block's that it changed, and that of the
@@ -41,37 +42,80 @@ impl Cursor {
 
     /// Whether the changes and hashes up to here follow from `proved`. The cursor must be hashed.
     pub(crate) async fn follows_from(&self, block: &Arc<Block>, proved: &Arc<PartialTree>) -> bool {
-        let top = self.overlay().expect("a cursor is hashed before it is proved").top().clone();
-        let (tree, changes) = (self.tree, self.changes(0).await);
-        let (kind, old_size) = (block.hasher(tree).kind(), block.size(tree));
-        let items = 4 * changes.len();
-        let leaves = sched::run_by_cost(items, {
-            let proved = proved.clone();
-            move || leaves_follow(&changes, kind, old_size, &proved)
-        });
-        let (above, subtrees) = cut(top, (items / ITEMS_PER_JOB).max(1));
-        let check = |subtree: Node| {
-            let (block, proved) = (block.clone(), proved.clone());
-            async move { hashes_follow(&subtree, block.hasher(tree), &proved).then_some(()).ok_or(()) }
+        let tree = self.tree;
+        let check = |runs: &[Run]| {
+            let (block, proved, runs) = (block.clone(), proved.clone(), runs.to_vec());
+            async move { Run::all_follow(&runs, block.hasher(tree), &proved).then_some(()).ok_or(()) }
         };
-        let below = sched::in_parallel(subtrees.into_iter().map(check).collect());
-        let (leaves, below) = futures::join!(leaves, below);
-        let follows = |node| run_follows(node, block.hasher(tree), proved);
-        leaves && below.is_ok() && above.iter().all(follows)
+        let hashes = async {
+            sched::in_parallel(self.runs().await.chunks(RUNS_PER_JOB).map(check).collect()).await
+        };
+        let (leaves, hashes) = futures::join!(self.started_from(block, &proved.groups), hashes);
+        leaves && hashes.is_ok()
+    }
+
+    /// Whether each old leaf was taken to be as `groups` have it.
+    pub(crate) async fn started_from(&self, block: &Block, groups: &Arc<Groups>) -> bool {
+        let (changes, groups) = (self.changes(0).await, groups.clone());
+        let (kind, old_size) = (block.hasher(self.tree).kind(), block.size(self.tree));
+        let items = 4 * changes.len();
+        sched::run_by_cost(items, move || leaves_follow(&changes, kind, old_size, &groups)).await
+    }
+
+    /// All that its hashes took from the block, by ascending first leaf. The cursor must be hashed.
+    pub(crate) async fn runs(&self) -> Vec<Run> {
+        let top = self.overlay().expect("a cursor is hashed before it is proved").top().clone();
+        sched::run_by_cost(self.change_count() as usize, move || {
+            let (mut runs, mut unvisited) = (Vec::new(), vec![&top]);
+            while let Some(node) = unvisited.pop() {
+                let levels = node.level..node.level + node.hashes().len() as u8 - 1;
+                if !levels.is_empty() {
+                    runs.push(Run { first_leaf: node.first_leaf, levels, siblings: node.siblings });
+                }
+                if let Some([left, right]) = &node.children {
+                    right.prefetch();
+                    unvisited.extend([right, left]);
+                }
+            }
+            runs
+        })
+        .await
     }
 }
 
-/// Whether the first change to each old leaf started from that leaf as it is in `proved`.
-fn leaves_follow(changes: &[Change], kind: TreeKind, old_size: u64, proved: &PartialTree) -> bool {
+/// The levels at which a node of an overlay was hashed with the block's nodes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub first_leaf: u64,
+    levels: Range<u8>,
+    /// The [`fingerprint`] of those nodes.
+    siblings: u64,
+}
+
+impl Run {
+    /// Whether every sibling that went into `runs` is in `proved`.
+    pub fn all_follow(runs: &[Self], hasher: &TreeHasher, proved: &PartialTree) -> bool {
+        runs.iter().all(|run| {
+            let siblings = run.levels.clone().try_fold(0, |sum, level| {
+                let sibling = NodeAt { level, position: run.first_leaf >> level ^ 1 };
+                Some(fingerprint(sum, &proved.node(hasher, sibling)?))
+            });
+            siblings == Some(run.siblings)
+        })
+    }
+}
+
+/// Whether the first change to each old leaf started from that leaf as it is in `groups`.
+fn leaves_follow(changes: &[Change], kind: TreeKind, old_size: u64, groups: &Groups) -> bool {
     let level = group_level(kind);
-    let mut is_changed = vec![false; proved.groups.leaves.len()];
+    let mut is_changed = vec![false; groups.leaves.len()];
     let mut to_old_leaves = changes.iter().enumerate().filter(|(_, it)| it.index < old_size);
     to_old_leaves.all(|(at, change)| {
-        let Ok(group) = proved.groups.positions.binary_search(&(change.index >> level)) else {
+        let Ok(group) = groups.positions.binary_search(&(change.index >> level)) else {
             return false;
         };
         let place = (group << level) + (change.index as usize & ((1 << level) - 1));
-        let old = proved.groups.leaves[place];
+        let old = groups.leaves[place];
         let assumed = match change.effect {
             // The added leaf took over the link that its low leaf had.
             Effect::Link => {
@@ -83,40 +127,4 @@ fn leaves_follow(changes: &[Change], kind: TreeKind, old_size: u64, proved: &Par
         };
         std::mem::replace(&mut is_changed[place], true) || assumed == old
     })
-}
-
-/// Whether every sibling that went into the hashes of `node`, or of a node below, is in `proved`.
-fn hashes_follow(node: &Node, hasher: &TreeHasher, proved: &PartialTree) -> bool {
-    run_follows(node, hasher, proved)
-        && node.children.iter().flatten().all(|child| hashes_follow(child, hasher, proved))
-}
-
-/// The nodes near `top`, and the `count` or fewer subtrees below them.
-fn cut(top: Node, count: usize) -> (Vec<Node>, Vec<Node>) {
-    let mut above = Vec::new();
-    let mut leaves = Vec::new();
-    let mut open = VecDeque::from([top]);
-    while leaves.len() + open.len() < count
-        && let Some(node) = open.pop_front()
-    {
-        match node.children.clone() {
-            Some(children) => {
-                open.extend(children);
-                above.push(node);
-            }
-            None => leaves.push(node),
-        }
-    }
-    leaves.extend(open);
-    (above, leaves)
-}
-
-/// Whether every sibling that went into the hashes of `node` itself is in `proved`.
-fn run_follows(node: &Node, hasher: &TreeHasher, proved: &PartialTree) -> bool {
-    let levels = node.level..node.level + node.hashes().len() as u8 - 1;
-    let siblings = levels.into_iter().try_fold(0, |sum, level| {
-        let sibling = NodeAt { level, position: node.first_leaf >> level ^ 1 };
-        Some(fingerprint(sum, &proved.node(hasher, sibling)?))
-    });
-    siblings == Some(node.siblings)
 }

@@ -36,8 +36,10 @@ mod streamed;
 mod trailed_block;
 mod versions;
 
+pub(crate) use check::Run;
 pub(crate) use log::{Change, Effect, Logs};
 pub(crate) use moments::{Moments, Observed};
+pub(crate) use overlay::Overlay;
 pub(crate) use points::UndoneHashes;
 pub(crate) use published::Audience;
 pub(crate) use scout::Scout;

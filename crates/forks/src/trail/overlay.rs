@@ -31,6 +31,11 @@ impl Overlay {
         Self { top: Some(top), level, count, root, heir, table }
     }
 
+    /// The same hashes, which keep nothing else of their trail alive.
+    pub(crate) fn copy(&self) -> Self {
+        Self::new(self.top().clone(), self.level, self.count)
+    }
+
     pub(super) async fn root(&self, hasher: &TreeHasher, tree: TreeId, lanes: &Lanes<'_>) -> Field {
         if let Some(&root) = self.root.get() {
             return root;

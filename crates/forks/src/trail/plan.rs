@@ -29,7 +29,7 @@ const PREFETCH_DISTANCE: usize = 16;
 pub(super) struct Source {
     pub block: Arc<Block>,
     pub tree: TreeId,
-    /// On a published segment, all the nodes of the block that it needs.
+    /// On a published segment, the nodes of the block that are at hand.
     pub proved: Option<Arc<PartialTree>>,
     /// Every hash that it would compute, if that has been done already.
     pub known: Option<Arc<LastVersions>>,
@@ -41,9 +41,7 @@ pub(super) struct Source {
 impl Source {
     async fn read(&self, wants: &[NodeAt]) -> Result<Vec<Field>> {
         let Some(proved) = &self.proved else { return self.block.nodes(self.tree, wants).await };
-        let hasher = self.block.hasher(self.tree);
-        let node = |&at| proved.node(hasher, at).expect("a trail's proof has all its siblings");
-        Ok(wants.iter().map(node).collect())
+        proved.nodes_or_block_s(&self.block, self.tree, wants).await
     }
 }
 

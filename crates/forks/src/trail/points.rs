@@ -221,6 +221,7 @@ impl Cursor {
         if self.is_hashed() {
             return Ok(());
         }
+        self.note_hashing();
         let _timed = sched::enter(sched::Phase::Hashing);
         let asked = Instant::now();
         // Held from here, so that it keeps the failure of whoever is waited for.

@@ -10,7 +10,7 @@ use super::segment::Segment;
 use super::{CHANGES_PER_STEP, Cursor, StepList, Trail, TrailedBlock};
 use crate::block::PartialTree;
 use forkwood_sched::{self as sched, TimeSlice};
-use forkwood_trees::{Item, Result};
+use forkwood_trees::{Field, Item, Leaf, Result, TreeState};
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::iter::repeat_n;
 use std::ops::Range;
@@ -22,6 +22,9 @@ use std::sync::{Arc, LazyLock, Weak};
 pub struct Audience(Option<u64>);
 
 impl Audience {
+    /// No fork's: that of the cursor with which a server runs a publication.
+    const RUN: Self = Self(Some(0));
+
     /// The forks of one identity alone. The default audience is the store's own forks.
     pub(crate) fn of(identity: impl Hash) -> Self {
         static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
@@ -65,7 +68,8 @@ impl Cursor {
 
     /// A copy to go on with, and those of `steps` that it has yet to take.
     async fn start_to_publish(&self, block: &TrailedBlock, steps: &StepList) -> (Self, StepList) {
-        let copy = Self { is_budgeted: true, ..self.copy_to_publish(block).await };
+        let copy = self.copy_to_publish(block).await;
+        let copy = Self { is_budgeted: true, audience: Audience::RUN, ..copy };
         let (old_size, changes) = (block.size(self.tree), u64::from(self.change_count()));
         // It will outlive the segment that is charged for the hashes so far.
         copy.segment.charge(self.bytes(old_size) - changes * CHANGE_BYTES);
@@ -90,19 +94,18 @@ impl Cursor {
         Ok(cursor)
     }
 
-    /// [`Cursor::run_on_block`], but it reads nothing but `proved`. `None` if
-    /// that lacks a leaf that they need.
-    pub(crate) async fn run_on_proof(
+    /// [`Cursor::run_on_block`], but it reads nothing of the block but `old`, which are some of its
+    /// leaves. `None` if those lack one that the steps need.
+    pub(crate) async fn run_on_leaves(
         &self,
         block: &Arc<TrailedBlock>,
         steps: &StepList,
-        proved: &Arc<PartialTree>,
+        old: Vec<(u64, Leaf)>,
     ) -> Result<Option<Self>> {
         let (mut cursor, steps) = self.start_to_publish(block, steps).await;
-        cursor.attach(proved);
-        let keys = steps.filled().map(|step| step.key);
+        let keys = Vec::from_iter(steps.filled().map(|step| step.key));
         let lows = match block.hasher(self.tree).kind().is_indexed() {
-            true => proved.low_leaves(keys.collect()).await,
+            true => sched::run_by_cost(old.len(), move || low_leaves(old, &keys)).await,
             false => Some(Vec::new()),
         };
         let Some(mut lows) = lows.map(Vec::into_iter) else { return Ok(None) };
@@ -116,15 +119,40 @@ impl Cursor {
     /// Has the forks on a published segment take their siblings from `proved`, this cursor's proof,
     /// if it is at the segment's end. Any other segment could outgrow the proof.
     pub(crate) fn attach_if_published(&self, proved: &Arc<PartialTree>) {
-        if self.segment.is_published && self.segment.log.read().end() == self.count {
-            self.attach(proved);
+        if self.segment.is_published
+            && self.segment.log.read().end() == self.count
+            && self.segment.proved.set(proved.clone()).is_ok()
+        {
+            self.segment.charge(proved.bytes());
         }
     }
 
-    fn attach(&self, proved: &Arc<PartialTree>) {
-        if self.segment.proved.set(proved.clone()).is_ok() {
-            self.segment.charge(proved.bytes());
+    /// Has the forks at this end of a published segment take `root` for theirs, with no hashing.
+    /// Some server must have proved it.
+    pub(crate) fn vouch_for(&self, root: Field) {
+        assert!(self.segment.is_published);
+        self.segment.vouched.get_or_init(|| (self.count, root));
+    }
+
+    /// Its state, if it has no steps or is at the end of a segment that has been vouched for.
+    pub(crate) fn vouched_state(&self, block: &TrailedBlock) -> Option<TreeState> {
+        if self.count == 0 {
+            return Some(block.header.trees[self.tree.at()]);
         }
+        let &(end, root) = self.segment.vouched.get()?;
+        (end == self.count).then_some(TreeState { root, size: self.size })
+    }
+
+    pub(super) fn note_hashing(&self) {
+        let is_noted = &self.segment.is_hashed_for_forks;
+        if self.segment.is_published && self.audience != Audience::RUN && !is_noted.load(Relaxed) {
+            is_noted.store(true, Relaxed);
+        }
+    }
+
+    /// Whether a fork has needed hashes on its published segment since the last call.
+    pub(crate) fn take_note_of_hashing(&self) -> bool {
+        self.segment.is_hashed_for_forks.swap(false, Relaxed)
     }
 
     /// Lets every fork follow this cursor's segment, for as long as something holds it.
@@ -191,9 +219,11 @@ impl Cursor {
         self.segment.is_published
     }
 
-    /// Whether all its steps, if it has any, are those of a publication that was proved here.
+    /// Whether all its steps, if it has any, are those of a publication that has been proved.
     pub(crate) fn is_on_proved_segment(&self) -> bool {
-        self.count == 0 || self.segment.proved.get().is_some()
+        self.count == 0
+            || self.segment.proved.get().is_some()
+            || self.segment.vouched.get().is_some()
     }
 
     /// What has been proved for its segment, if that is published.
@@ -235,13 +265,25 @@ impl Cursor {
     }
 }
 
+/// Each key's low leaf and its index, or `None` unless all of them are among `leaves`.
+fn low_leaves(leaves: Vec<(u64, Leaf)>, keys: &[Field]) -> Option<Vec<(u64, Leaf)>> {
+    let mut by_key = Vec::from_iter(leaves.iter().map(|(_, leaf)| leaf.key).zip(0_u32..));
+    by_key.retain(|&(_, place)| !leaves[place as usize].1.is_empty());
+    by_key.sort_unstable_by_key(|&(key, _)| key);
+    let low_leaf = |key: &Field| {
+        let &(_, place) = by_key[..by_key.partition_point(|(it, _)| it <= key)].last()?;
+        Some(leaves[place as usize]).filter(|(_, leaf)| leaf.is_low_leaf_of(key))
+    };
+    keys.iter().map(low_leaf).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::testing::TestChain;
     use crate::view::View;
     use forkwood_state::options::Options;
-    use forkwood_trees::{Field, TreeId, Write};
+    use forkwood_trees::{TreeId, Write};
 
     const TREE: TreeId = TreeId::NULLIFIERS;
     const STEPS_PER_WRITE: usize = 40;

@@ -7,7 +7,7 @@ use super::points::Hashes;
 use crate::block::PartialTree;
 use forkwood_sched::{self as sched, SingleFlight, TimeSlice};
 use forkwood_state::base::fetched::Retained;
-use forkwood_trees::Item;
+use forkwood_trees::{Field, Item};
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use std::collections::HashMap;
@@ -61,7 +61,11 @@ pub(super) struct Segment {
     pub log: RwLock<Log>,
     /// Every audience may follow a published segment, and no fork may extend it.
     pub is_published: bool,
-    /// On a published segment, all that hashing any of its points needs from the block.
+    /// On a published segment that was not hashed here, the count and the proved root of its end.
+    pub vouched: OnceLock<(u32, Field)>,
+    /// On a published segment, whether a fork has needed its hashes since that was last asked.
+    pub is_hashed_for_forks: AtomicBool,
+    /// On a published segment, what hashing any of its points would need from the holders.
     pub proved: OnceLock<Arc<PartialTree>>,
     /// On a published segment, once a fork has looked for a digest in it.
     pub marks: OnceCell<Vec<Mark>>,
@@ -92,6 +96,8 @@ impl Segment {
             first,
             log: RwLock::new(Log::new(first)),
             is_published: false,
+            vouched: OnceLock::new(),
+            is_hashed_for_forks: AtomicBool::new(false),
             proved: OnceLock::new(),
             marks: OnceCell::new(),
             paths: Mutex::default(),

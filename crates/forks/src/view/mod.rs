@@ -82,6 +82,11 @@ impl View {
         self.block.if_still_valid(states)
     }
 
+    /// Its roots if they are known with no hashing, as at the end of a block that has been proved.
+    pub(crate) fn vouched_roots(&self) -> Option<Vec<TreeState>> {
+        self.cursors.iter().map(|cursor| cursor.vouched_state(&self.block)).collect()
+    }
+
     /// The number that a commit on this view's block would get just now.
     pub(crate) fn next_number_if_tip(&self) -> Option<BlockNumber> {
         let chain = self.chain.read().summary();

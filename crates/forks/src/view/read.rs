@@ -188,7 +188,10 @@ impl View {
 
     async fn answer_alone(&mut self, read: &Read) -> Result<Answer> {
         Ok(match *read {
-            Read::Roots => Answer::Roots(self.roots().await?),
+            Read::Roots => Answer::Roots(match self.vouched_roots() {
+                Some(roots) => roots,
+                None => self.roots().await?,
+            }),
             Read::Sizes => Answer::Sizes(self.cursors.iter().map(|cursor| cursor.size).collect()),
             Read::LeafBlock { tree, ref indices } => {
                 Answer::LeafBlock(self.leaf_blocks(tree, indices).await?)

@@ -13,6 +13,7 @@
 
 pub mod digest;
 pub mod files;
+pub mod frame;
 pub mod links;
 mod merge;
 pub(crate) mod outline;

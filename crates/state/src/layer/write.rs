@@ -1,11 +1,11 @@
 //! Encoding a layer's body.
 
+use super::frame::Frame;
 use super::links::RECORD_BYTES as LINK_BYTES;
-use super::{Counts, Head, KEY_BYTES, Layer, MAGIC, PREAMBLE_BYTES, VERSION, levels};
-use crate::record::{self, CHECKSUM_BYTES, Mask, NODE_BYTES, NodeAt};
-use bytes::{Bytes, BytesMut};
-use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, Result, TreeId, TreeKind, TreeState};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use super::{Counts, Head, MAGIC, PREAMBLE_BYTES, VERSION, levels};
+use crate::record::{self, CHECKSUM_BYTES};
+use bytes::Bytes;
+use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, TreeKind, TreeState};
 
 /// One tree's part of a body. It does not depend on the block's number, so it can be made early.
 pub struct TreeBody {
@@ -18,9 +18,8 @@ pub struct TreeBody {
 }
 
 impl TreeBody {
-    /// `groups` are the portable records at `positions`, in pieces. `hashes` is given one ascending
-    /// row of positions for each stored level, lowest first, and returns the nodes in the same
-    /// shape.
+    /// `groups` are the portable records at `positions`. `hashes` is given one ascending row of
+    /// positions for each stored level, lowest first, and returns the nodes in the same shape.
     pub fn new(
         kind: TreeKind,
         parent_size: u64,
@@ -28,64 +27,21 @@ impl TreeBody {
         positions: Vec<u64>,
         groups: Vec<Bytes>,
         hashes: impl FnOnce(&[Vec<u64>]) -> Vec<Vec<Field>>,
-        mut keys: Vec<(Field, LeafIndex)>,
+        keys: Vec<(Field, LeafIndex)>,
     ) -> Self {
-        let mut list: Vec<u8> = positions.iter().flat_map(|p| p.to_le_bytes()).collect();
-        let sizes = [parent_size, state.size].map(u64::to_le_bytes);
-        let identity = [state.root.as_bytes(), sizes.as_flattened()].concat();
-        let mask = Mask(xxh3_64_with_seed(&identity, xxh3_64_with_seed(&list, 0)) as u32);
-        push_checksum(&mut list, 0, 0);
-        mask.apply(&mut list);
-        let groups = groups.into_iter().map(|piece| {
-            let mut piece = BytesMut::from(piece);
-            piece.chunks_exact_mut(record::group_bytes(kind)).for_each(|group| mask.apply(group));
-            piece.freeze()
-        });
-
-        let mut rows = levels(kind, positions, state.size);
-        let node_count: usize = rows.iter().map(Vec::len).sum();
-        let mut nodes = Vec::with_capacity(node_count * NODE_BYTES);
-        for ((row, hashes), level) in
-            rows.iter().zip(hashes(&rows)).zip(record::group_level(kind)..)
-        {
-            for (&position, hash) in row.iter().zip(hashes) {
-                nodes.extend_from_slice(&record::encode_node(NodeAt { level, position }, hash));
-                mask.apply(&mut nodes);
-            }
-        }
-
-        keys.sort_unstable();
-        let mut sorted = Vec::with_capacity(keys.len() * KEY_BYTES);
-        for (ordinal, (key, index)) in keys.iter().enumerate() {
-            sorted.extend_from_slice(key.as_bytes());
-            sorted.extend_from_slice(&index.0.to_le_bytes());
-            push_checksum(&mut sorted, ordinal * KEY_BYTES, ordinal as u64);
-            mask.apply(&mut sorted);
-        }
-
-        let positions = rows.swap_remove(0);
-        let count = |n: usize| u32::try_from(n).expect("a fork's changes are limited");
-        let (nodes_in, keys_in) = (count(node_count), count(keys.len()));
-        let counts = Counts {
-            kind,
-            state,
-            parent_size,
-            groups: count(positions.len()),
-            nodes: nodes_in,
-            keys: keys_in,
-            mask,
-        };
-        let pieces = [list.into()].into_iter().chain(groups).chain([nodes.into(), sorted.into()]);
-        Self { counts, positions, old_hashes: Vec::new(), pieces: pieces.collect() }
+        let hashes = hashes(&levels(kind, positions.clone(), state.size));
+        let frame = Frame::new(kind, parent_size, state, positions);
+        let all = 0..frame.positions().len();
+        let mut whole = frame.part(all, groups.concat(), hashes.into_iter().flatten());
+        whole.keys = keys;
+        frame.join(vec![whole])
     }
 
-    /// One tree's part of a finished body.
-    pub fn of(layer: &Layer, tree: TreeId) -> Result<Self> {
-        let section = &layer.sections[tree.at()];
-        let end = section.keys + section.counts.keys as usize * KEY_BYTES;
-        let pieces = vec![layer.bytes.slice(section.positions..end)];
-        let positions = layer.positions(tree)?;
-        Ok(Self { counts: section.counts, positions, old_hashes: Vec::new(), pieces })
+    /// Whether a [merge](TreeBody::merge) that starts with it leaves out all that it should.
+    pub fn has_old_hashes(&self) -> bool {
+        self.counts.kind != TreeKind::IndexedMap
+            || self.positions.is_empty()
+            || !self.old_hashes.is_empty()
     }
 
     /// What it takes in a layer's file, with its links.

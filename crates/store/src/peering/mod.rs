@@ -9,6 +9,7 @@ use crate::{Inner, Store};
 use bytes::Bytes;
 use forkwood_forks::owner::Owner;
 use forkwood_forks::publish::PublicationId;
+use forkwood_forks::view::View;
 use forkwood_forks::weight::Weight;
 use forkwood_sched::{self as sched, Share};
 use forkwood_spread::Network;
@@ -19,7 +20,7 @@ use forkwood_transfer::peers::copy::CopyRequest;
 use forkwood_transfer::peers::publication::Announcement;
 use forkwood_transfer::peers::{Link, Peers, Request, decode, encode};
 use forkwood_transfer::slice::cut_slice;
-use forkwood_trees::{Code, Parent, Result, ServerId};
+use forkwood_trees::{Code, Error, Parent, Result, ServerId};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -109,6 +110,12 @@ impl Store {
                 Ok(encode(&inner.publications.offer(id, content).await?))
             }
             Request::Slice(slice) => inner.publications.slice(slice).await,
+            Request::Check(share, claim) => {
+                let announcement = inner.publications.announcement(share.publication).await?;
+                let view = inner.base_of(&announcement).await?.ok_or_else(behind)?;
+                Ok(encode(&inner.publications.check(&view, share, claim).await?))
+            }
+            Request::Hail => Ok(encode(&())),
         }
     }
 
@@ -159,6 +166,13 @@ impl Inner {
     /// Relays a peer's publication from now on, and prepares for it if its base is here soon.
     pub(crate) async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
         self.publications.hear(&self.forest, announcement)?;
+        // A server that is catching up has no time for the publication, and no use.
+        let Some(view) = self.base_of(announcement).await? else { return Ok(()) };
+        self.publications.prepare(&view, announcement)
+    }
+
+    /// `None` unless a publication's base is here soon.
+    async fn base_of(self: &Arc<Self>, announcement: &Announcement) -> Result<Option<View>> {
         let (owner, share) = (Owner::Builder(announcement.publisher.clone()), Share::default());
         let base = self.published_view(announcement.base, &owner, &share);
         let limit = match announcement.base {
@@ -167,12 +181,15 @@ impl Inner {
         };
         // Its base is likely to be as large.
         let limit = Weight::of(announcement.segments_bytes).stretch(limit);
-        // A server that is catching up has no time for the publication, and no use.
-        let Ok(base) = tokio::time::timeout(limit, base).await else { return Ok(()) };
+        let Ok(base) = tokio::time::timeout(limit, base).await else { return Ok(None) };
         let (view, proposal) = base?;
         if let Some(proposal) = proposal {
             self.proposals.renew_for_peer(&proposal, &owner);
         }
-        self.publications.prepare(&view, announcement)
+        Ok(Some(view))
     }
+}
+
+fn behind() -> Error {
+    Code::Unavailable.because("this server lacks the publication's base")
 }

@@ -1,6 +1,7 @@
 //! A base that holders keep in extents answers as a whole one does.
 
 mod bad_disks;
+mod checkers;
 mod copies;
 mod dead_holder;
 mod fork_servers;

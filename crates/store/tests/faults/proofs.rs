@@ -8,7 +8,7 @@ use crate::history::{quick_options, replace_base};
 use crate::net::{Net, eventually};
 use bytes::Bytes;
 use forkwood_store::{Command, Fork, LayerSource, NoPeers, Store};
-use forkwood_store::{layer::Layer, record::Masked};
+use forkwood_store::{layer::Layer, record::Masked, record::Record};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Field, Genesis, Item, Op, Read, ServerId, TreeId, WitnessKind,
     Write,
@@ -21,7 +21,7 @@ const SLOTS: u64 = 64;
 const FIRST: BlockNumber = BlockNumber(1);
 const SECOND: BlockNumber = BlockNumber(2);
 
-struct Offer(Bytes);
+pub struct Offer(pub Bytes);
 
 impl LayerSource for Offer {
     fn pull(&self, _: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
@@ -56,22 +56,41 @@ async fn commit(store: &Store, write: Write) -> (Command, Bytes) {
     (command, store.layer_bytes(header.number).unwrap())
 }
 
-/// The layer `own`, with the groups and nodes of `twin` under checksums that hold there.
-fn disguised(twin: &Bytes, own: &Bytes) -> Bytes {
-    fn records(layer: &Layer) -> impl Iterator<Item = Masked<'_>> {
-        let groups = layer.groups(TreeId::PUBLIC_DATA).map(|found| found.unwrap().1);
-        groups.chain(layer.nodes(TreeId::PUBLIC_DATA).map(|found| found.unwrap().1))
+/// The layer `own`, with those groups and nodes of `twin` that are `stale`, under checksums that
+/// hold there.
+pub fn disguised_where(twin: &Bytes, own: &Bytes, stale: impl Fn(Record) -> bool) -> Bytes {
+    fn records(layer: &Layer) -> impl Iterator<Item = (Record, Masked<'_>)> {
+        let groups = layer.groups(TreeId::PUBLIC_DATA).map(Result::unwrap);
+        let nodes = layer.nodes(TreeId::PUBLIC_DATA).map(Result::unwrap);
+        groups
+            .map(|(at, it)| (Record::Group(at), it))
+            .chain(nodes.map(|(at, it)| (Record::Node(at), it)))
     }
     assert_eq!(twin.len(), own.len());
     let mut bytes = own.to_vec();
     let layers = [twin, own].map(|body| Layer::parse(body.clone()).unwrap());
-    for (new, old) in records(&layers[0]).zip(records(&layers[1])) {
+    for ((_, new), (_, old)) in
+        records(&layers[0]).zip(records(&layers[1])).filter(|it| stale(it.0.0))
+    {
         let place =
             &mut bytes[old.bytes.as_ptr().addr() - own.as_ptr().addr()..][..old.bytes.len()];
         place.copy_from_slice(&new.to_portable());
         old.mask.apply(place);
     }
     bytes.into()
+}
+
+/// The records of a layer's body.
+fn records_of(layer: &[u8]) -> Range<usize> {
+    16 + u32::from_le_bytes(layer[12..16].try_into().unwrap()) as usize..layer.len()
+}
+
+/// `commit`, as if its origin had proved `layer`.
+pub fn with_digest_of(commit: &Command, layer: &[u8]) -> Command {
+    let Command::Commit(mut proposal) = commit.clone() else { unreachable!() };
+    let digest = xxhash_rust::xxh3::xxh3_128(&layer[records_of(layer)]).to_le_bytes();
+    proposal.steps = [&proposal.steps[..4], &digest, &proposal.steps[20..]].concat().into();
+    Command::Commit(proposal)
 }
 
 struct Twins {
@@ -86,15 +105,14 @@ impl Twins {
         let ((sound, _dir), (other, _other_dir)) = (new_store(), new_store());
         let slots = || (0..SLOTS).map(|slot| 2 * slot);
         let (command, layer) = commit(&sound, set(slots(), 7)).await;
-        let twin = disguised(&commit(&other, set(slots(), 100)).await.1, &layer);
+        let twin = disguised_where(&commit(&other, set(slots(), 100)).await.1, &layer, |_| true);
         let layers = [layer, twin];
         Self { sound, command, layers, _dir }
     }
 
     /// The records of the first block's layer.
     fn records(&self) -> Range<usize> {
-        let head_bytes = u32::from_le_bytes(self.layers[0][12..16].try_into().unwrap());
-        16 + head_bytes as usize..self.layers[0].len()
+        records_of(&self.layers[0])
     }
 
     fn mixture(&self, stale: Range<usize>) -> Bytes {
@@ -105,10 +123,7 @@ impl Twins {
     /// A store whose first block has the twin's bytes at `stale`.
     async fn damaged(&self, stale: Range<usize>) -> (Store, TempDir) {
         let ((store, dir), layer) = (new_store(), self.mixture(stale));
-        let Command::Commit(mut proposal) = self.command.clone() else { unreachable!() };
-        let digest = xxhash_rust::xxh3::xxh3_128(&layer[self.records()]).to_le_bytes();
-        proposal.steps = [&proposal.steps[..4], &digest, &proposal.steps[20..]].concat().into();
-        let command = Command::Commit(proposal);
+        let command = with_digest_of(&self.command, &layer);
         store.apply(vec![1], &command, &Offer(layer)).await.unwrap().unwrap();
         assert_eq!(store.stats().blocks_pulled, 1);
         (store, dir)

@@ -6,11 +6,13 @@ use crate::net::eventually;
 use crate::publishing::{committer, fork_of, reader};
 use crate::seeds;
 use crate::world::{Pair, World};
+use forkwood_store::peers::publication::{Content, Offer, SliceId};
+use forkwood_store::peers::{Request, decode};
 use forkwood_store::{Command, NoPeers, Options};
 use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId, Write};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 const ORIGIN: ServerId = ServerId(2);
 
@@ -38,9 +40,20 @@ impl Servers {
         }
         let (sent, layers_sent) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicU64::new(0)));
         let (counted, layers) = (sent.clone(), layers_sent.clone());
-        *fleet.net.tap.lock() = Some(Arc::new(move |server, _, reply| {
+        let parts_left = AtomicU32::new(0);
+        *fleet.net.tap.lock() = Some(Arc::new(move |server, request, reply| {
             counted.fetch_add(if server == ORIGIN { reply.len() } else { 0 }, Relaxed);
-            layers.fetch_add(reply.windows(8).any(|it| it == b"FKWDLAYR").into(), Relaxed);
+            let is_whole = match (decode(request), decode(&reply)) {
+                (Ok(Request::Offer(_, Content::Layer)), Ok(Offer::Sliced(_, parts))) => {
+                    parts_left.store(parts, Relaxed);
+                    parts == 0
+                }
+                (Ok(Request::Slice(SliceId { content: Content::Layer, .. })), _) => {
+                    parts_left.fetch_sub(1, Relaxed) == 1
+                }
+                _ => false,
+            };
+            layers.fetch_add(is_whole.into(), Relaxed);
             reply
         }));
         let builder = fork_of(&worlds[0], committer("builder"));

@@ -35,21 +35,31 @@ pub struct Sketch(pub Vec<Vec<u32>>);
 pub enum Content {
     /// The steps of every tree, as a log entry has them.
     Steps,
-    /// The multiproof of the groups that one tree's steps touch.
-    Proof(TreeId),
-    /// The body of the block's layer.
-    Layer,
     /// A checksum of all the steps, and then those that come after the earlier publication's.
     NewSteps,
-    /// A multiproof with all that [`Content::Proof`] has and the earlier publication's had not.
+    /// The base's leaves that the steps change, which is all that running them takes.
+    OldLeaves,
+    /// The positions of the groups that the layer has.
+    Frame,
+    /// The layer, in parts that each have some groups and the nodes above them.
+    Layer,
+    /// No bytes, once the old leaves and the layer have been proved against the base's roots.
+    Verdict,
+    /// The groups that one tree's steps touch, and their siblings. Whoever sends a part of it has
+    /// hashed that to the base's root.
+    Proof(TreeId),
+    /// All that [`Content::Proof`] has and the earlier publication's had not.
     NewProof(TreeId),
+    /// [`Content::Proof`] where each relay has checked a part, and so need not fetch it.
+    Shares(TreeId),
 }
 
-/// The origin's reply once some content is ready.
+/// The origin's reply once some content is ready. Like each slice, `Whole` ends with a checksum.
 #[derive(Serialize, Deserialize)]
 pub enum Offer {
     Whole(Bytes),
-    Sliced { bytes: u64 },
+    /// It has to be fetched as so many slices of this content.
+    Sliced(Content, u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

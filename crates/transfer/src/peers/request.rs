@@ -76,6 +76,11 @@ pub enum Request {
     Inventory,
     /// Proposals that have just been published, each with its parent: `()`.
     PinBases(Vec<(ProposalId, Parent)>),
+    /// Whether the receiver's own reading bears out what the sender claims for this share of its
+    /// publication's proof: `bool`. If so, the receiver has the share from now on.
+    Check(SliceId, Bytes),
+    /// Nothing, from an origin that is still at work: `()`.
+    Hail,
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -102,6 +107,7 @@ impl Request {
             | Self::Inventory
             | Self::KeepProposal(..)
             | Self::PinBases(_)
+            | Self::Hail
             | Self::Announce(_) => Lane::Reads,
             Self::Piece { .. }
             | Self::RelayPiece { .. }
@@ -110,6 +116,7 @@ impl Request {
             | Self::Archive(_)
             | Self::Offer(..)
             | Self::Slice(_)
+            | Self::Check(..)
             | Self::CutSlice(_)
             | Self::Keys { .. }
             | Self::Order(_)

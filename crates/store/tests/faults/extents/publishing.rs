@@ -3,7 +3,9 @@
 use super::Site;
 use crate::history::History;
 use crate::net::eventually;
-use forkwood_store::peers::Lane;
+use bytes::Bytes;
+use forkwood_store::peers::publication::Content;
+use forkwood_store::peers::{Lane, Request, decode};
 use forkwood_store::{Command, Fork, NoPeers, Options, Owner, Store};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Field, ForkHasher, Item, Op, Read, ServerId, TreeId, Write,
@@ -12,7 +14,6 @@ use futures::future::{FutureExt, join_all};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Enough for its payloads and its layer to travel in slices.
@@ -63,10 +64,9 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
     let history = History::new(70, 60_000, 0, 1, Field::from_noise).await;
     let site = Site::spread(history).await;
     site.check_all().await;
-    let fetches = Arc::new(AtomicU64::new(0));
-    let counter = fetches.clone();
+    // So it is given no share of the proof, for which it would ask the holders.
+    *site.fleet.net.unwell.lock() = Some(ServerId(7));
     let delay = move |_, lane| {
-        counter.fetch_add((lane != Lane::Reads).into(), Relaxed);
         let delay = Duration::from_millis(if lane == Lane::Reads { 0 } else { 50 });
         tokio::time::sleep(delay).map(Ok).boxed()
     };
@@ -76,11 +76,9 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
         let built = builder.run(&ops).await;
         let store = &site.stores[&7];
         let rounds = store.stats().holder_rounds;
-        fetches.store(0, Relaxed);
         builder.publish().await.unwrap();
-        // Six servers ask for the steps and the layer, but one with validators for three proofs.
-        let expected = if number == 1 { 12 } else { 14 };
-        eventually("all have heard of it", async || fetches.load(Relaxed) >= expected).await;
+        let heard = async || store.publications_for_mirror(&[]).await.len() == number as usize;
+        eventually("it has heard of it", heard).await;
         let validate = async |number: u32| {
             let mut fork = fork_as(store, &format!("validator {number}"));
             if number.is_multiple_of(2) {
@@ -168,12 +166,16 @@ async fn a_server_that_is_unwell_gets_a_block_and_passes_none_of_it_on() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_layer_leaves_before_its_proof_and_counts_only_with_the_digest_in_the_log() {
+async fn a_layer_is_staged_without_a_verdict_and_then_counts_only_with_the_digest_in_the_log() {
     let history = History::new(74, 60_000, 0, 1, Field::from_noise).await;
     let site = Site::spread(history).await;
     site.check_all().await;
     let (origin, mut builder) = (&site.stores[&1], fork_as(&site.stores[&1], "builder"));
     builder.run(&block(1)[3..]).await;
+    *site.fleet.net.tap.lock() = Some(Arc::new(|_, request, reply| match decode(request) {
+        Ok(Request::Offer(_, Content::Verdict)) => Bytes::new(),
+        _ => reply,
+    }));
     builder.publish().await.unwrap();
     site.until_all_have_staged().await;
     let mut candidate = builder.propose(AttemptId(1), vec![]).await.unwrap();
@@ -187,7 +189,7 @@ async fn a_layer_leaves_before_its_proof_and_counts_only_with_the_digest_in_the_
     }
     assert_eq!((fetcher.stats().blocks_adopted, fetcher.stats().blocks_rehashed), (0, 1));
     let times = std::collections::HashMap::<_, _>::from_iter(origin.publication_times());
-    assert!(times["published.origin.layer_made.us"] <= times["published.origin.proof_checked.us"]);
+    assert_eq!(times["published.origin.proof_checked.count"], 1);
     drop(builder);
     site.end().await;
 }
@@ -212,6 +214,7 @@ async fn a_server_that_is_short_of_memory_still_shares_a_block_and_its_proof() {
     let spare_bytes = 64 << 20;
     site.restart_with(7, Options { forks_spare_bytes: spare_bytes, ..site.options(7) }).await;
     site.check_all().await;
+    *site.fleet.net.unwell.lock() = Some(ServerId(7));
     let (store, mut strays) = (&site.stores[&7], Vec::new());
     while store.fork_bytes() <= spare_bytes {
         let mut stray = store.fork(None).unwrap();

@@ -4,7 +4,7 @@ use super::Site;
 use crate::history::History;
 use crate::net::eventually;
 use bytes::Bytes;
-use forkwood_store::peers::publication::Content;
+use forkwood_store::peers::publication::{Content, Offer, SliceId};
 use forkwood_store::peers::{Lane, Request, decode, encode};
 use forkwood_store::{Command, Fork, NoPeers, Owner, Store};
 use forkwood_trees::{
@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const ORIGIN: u64 = 1;
 const RUNNER: u64 = 2;
@@ -328,11 +329,16 @@ async fn a_reader_gets_its_answers_though_the_steps_or_the_proofs_never_come() {
 async fn steps_open_before_their_root_is_known_and_harm_nobody_if_it_is_not_the_announced_one() {
     let pair = Pair::new(95).await;
     *pair.site.fleet.net.tap.lock() = Some(Arc::new(|_, request, reply| {
-        let Ok(Request::Offer(_, Content::Steps)) = decode(request) else { return reply };
-        let mut reply = reply.to_vec();
+        let Ok(Request::Offer(publication, content @ Content::Steps)) = decode(request) else {
+            return reply;
+        };
+        let Ok(Offer::Whole(sealed)) = decode(&reply) else { panic!("the steps are few") };
+        let mut reply = sealed[..sealed.len() - 8].to_vec();
         let at = reply.windows(32).position(|it| it == value(5).as_bytes()).unwrap();
         reply[at..at + 32].copy_from_slice(value(99).as_bytes());
-        Bytes::from(reply)
+        let seed = xxh3_64(&encode(&SliceId { publication, content, number: 0 }));
+        reply.extend(xxh3_64_with_seed(&reply, seed).to_le_bytes());
+        encode(&Offer::Whole(reply.into()))
     }));
     // The run ends with the first tree that fails, whether the others have opened or not.
     let spoiled = only_slots(block_but(5, TreeId::PUBLIC_DATA, |it| it[0].value = value(99)));
@@ -355,9 +361,12 @@ async fn steps_open_before_their_root_is_known_and_harm_nobody_if_it_is_not_the_
 async fn nothing_opens_on_a_proof_that_is_not_of_the_base() {
     let pair = Pair::new(96).await;
     *pair.site.fleet.net.tap.lock() = Some(Arc::new(|_, request, reply| {
-        let Ok(Request::Offer(_, Content::Proof(_))) = decode(request) else { return reply };
+        let Ok(Request::Slice(SliceId { content: Content::Proof(_), .. })) = decode(request) else {
+            return reply;
+        };
         let mut reply = reply.to_vec();
-        *reply.last_mut().unwrap() ^= 1;
+        let last_sibling = reply.len() - 9;
+        reply[last_sibling] ^= 1;
         Bytes::from(reply)
     }));
     let (builder, commit) = pair.publish("builder", &block()).await;

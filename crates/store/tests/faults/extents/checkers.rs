@@ -1,0 +1,289 @@
+//! A published block is checked in shares by other servers, and nothing rests on its origin before.
+//!
+//! The damage is that of [`crate::proofs`]: records of a twin block, which pass their checksums.
+
+use super::Site;
+use super::publishing::fork_as;
+use crate::history::History;
+use crate::net::eventually;
+use crate::proofs::{Offer, disguised_where, with_digest_of};
+use bytes::Bytes;
+use forkwood_store::peers::publication::{Content, SliceId};
+use forkwood_store::peers::{Lane, Request, decode};
+use forkwood_store::record::{NodeAt, Record};
+use forkwood_store::{Command, Fork, NoPeers, Owner, Store};
+use forkwood_trees::{
+    Answer, AttemptId, BlockNumber, Code, Field, ForkHasher, Item, Op, Read, Result, ServerId,
+    TreeId, Write,
+};
+use futures::future::{FutureExt, join_all, pending};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+const TREE: TreeId = TreeId::PUBLIC_DATA;
+const ORIGIN: u64 = 1;
+/// It holds no extent, so it can be lost with no harm to any read.
+const BARE: u64 = 7;
+/// The first block adds so many slots, from a whole group on.
+const SLOTS: u64 = 8 * 800;
+const SECOND: BlockNumber = BlockNumber(2);
+
+fn slot(nth: u64) -> Field {
+    Field::from_noise(7_000_000 + nth)
+}
+
+fn set(slots: impl Iterator<Item = u64>, value: u64) -> Write {
+    Write::default().with(TREE, slots.map(|nth| Item { key: slot(nth), value: value.into() }))
+}
+
+/// It changes the first leaf of every other group, which are enough for four shares.
+fn second_block() -> Vec<Op> {
+    vec![set((0..SLOTS).step_by(8), 5).into(), Read::Roots.into()]
+}
+
+async fn first_block(store: &Store, value: u64) -> (Command, Bytes) {
+    let mut fork = store.fork(None).unwrap();
+    fork.run_one(set(0..SLOTS, value)).await.unwrap();
+    let commit = Command::Commit(fork.propose(AttemptId(1), vec![]).await.unwrap());
+    let header = store.apply(vec![1], &commit, &NoPeers).await.unwrap().unwrap();
+    (commit, store.layer_bytes(header.number).unwrap())
+}
+
+type Log = Arc<Mutex<Vec<(ServerId, Request, usize)>>>;
+
+impl Site {
+    /// Every server has the first block, and `damaged` has the twin's version of one record: that
+    /// which `stale` gives for the first group of that block's slots.
+    async fn with_first_block(seed: u64, damaged: u64, stale: impl Fn(u64) -> Record) -> Self {
+        let history = async || History::new(seed, 20_000, 0, 1, Field::from_noise).await;
+        let (site, twin) = (Self::spread(history().await).await, history().await);
+        let first = site.history.reference.tip().trees[TREE.at()].size;
+        assert_eq!(first % 8, 0);
+        let (commit, layer) = first_block(&site.history.reference, 7).await;
+        let twin = first_block(&twin.reference, 100).await.1;
+        let spoiled = disguised_where(&twin, &layer, |record| record == stale(first / 4));
+        assert!(spoiled != layer);
+        for (&id, store) in &site.stores {
+            let layer = if id == damaged { &spoiled } else { &layer };
+            let commit = with_digest_of(&commit, layer);
+            store.apply(vec![1], &commit, &Offer(layer.clone())).await.unwrap().unwrap();
+        }
+        site
+    }
+
+    async fn sound(seed: u64) -> Self {
+        Self::with_first_block(seed, 0, Record::Group).await
+    }
+
+    /// Each request that has been answered, with its server and the length of its reply.
+    fn log_requests(&self) -> Log {
+        let requests = Log::default();
+        let log = requests.clone();
+        *self.fleet.net.tap.lock() = Some(Arc::new(move |server, request, reply| {
+            log.lock().extend(decode(request).map(|request| (server, request, reply.len())));
+            reply
+        }));
+        requests
+    }
+
+    async fn expected(&self, ops: &[Op]) -> Vec<Result<Answer>> {
+        self.history.reference.fork(None).unwrap().run(ops).await
+    }
+
+    async fn publish_second(&self) -> Fork {
+        let mut builder = fork_as(&self.stores[&ORIGIN], "builder");
+        builder.run(&second_block()).await;
+        let _a_damaged_one_may_be_lost_already = builder.publish().await;
+        let heard = async || !self.stores[&BARE].publications_for_mirror(&[]).await.is_empty();
+        eventually("it has heard of it", heard).await;
+        builder
+    }
+
+    /// Each of `servers` must get the layer that a sound one hashes for itself.
+    async fn commit_second(&self, commit: &Command, servers: impl Iterator<Item = u64>) {
+        let reference = &self.history.reference;
+        reference.apply(vec![2], commit, &NoPeers).await.unwrap().unwrap();
+        assert_eq!(reference.stats().blocks_rehashed, 1);
+        for store in servers.map(|id| &self.stores[&id]) {
+            store.apply(vec![2], commit, &NoPeers).await.unwrap().unwrap();
+            assert!(store.layer_bytes(SECOND) == reference.layer_bytes(SECOND));
+        }
+    }
+
+    async fn stop_unverified(self) {
+        self.fleet.net.dissolve().await;
+    }
+}
+
+fn reader(store: &Store, name: u64) -> Fork {
+    let mut fork = store.fork(None).unwrap();
+    fork.set_owner(Owner::Reader(name.to_string())).unwrap();
+    fork
+}
+
+/// The second block in short requests, each with a path.
+fn in_short_requests() -> Vec<Vec<Op>> {
+    let request = |first: u64| {
+        let path = Read::Get { tree: TREE, keys: vec![slot(first)], paths: true };
+        vec![set((first..first + 800).step_by(8), 5).into(), path.into(), Read::Roots.into()]
+    };
+    (0..SLOTS).step_by(800).map(request).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn validators_that_want_only_a_block_s_roots_get_them_with_no_siblings_sent() {
+    let site = Site::sound(110).await;
+    let (requests, store) = (site.log_requests(), &site.stores[&BARE]);
+    let mut builder = site.publish_second().await;
+    let expected = site.expected(&second_block()).await;
+    assert_eq!(reader(store, 1).run(&second_block()).await, expected);
+    let commit = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
+
+    let is_proof = |it: &Request| matches!(it, Request::Offer(_, Content::Proof(_)));
+    assert!(!requests.lock().iter().any(|it| is_proof(&it.1)));
+    // A fork that goes on from there hashes what it needs.
+    let more = [&second_block()[..], &in_short_requests()[3][1..], &[set(1..9, 6).into()]].concat();
+    let more = [&more[..], &[Read::Roots.into()]].concat();
+    assert_eq!(reader(store, 2).run(&more).await, site.expected(&more).await);
+
+    site.commit_second(&commit, 1..=7).await;
+    assert!(site.stores.values().all(|store| store.stats().blocks_adopted == 1));
+    let checks = async || {
+        requests.lock().iter().filter(|it| matches!(it.1, Request::Check(..))).count() == 4
+    };
+    eventually("the relays have checked its shares", checks).await;
+    // Its groups are in the newest layer, so each server is sent a quarter of their leaves.
+    let is_part =
+        |it: &Request| matches!(it, Request::Slice(SliceId { content: Content::Layer, .. }));
+    let from_origin = requests
+        .lock()
+        .iter()
+        .filter(|it| it.0.0 == ORIGIN && is_part(&it.1))
+        .map(|it| it.2)
+        .sum::<usize>();
+    let layer = store.layer_bytes(SECOND).unwrap().len();
+    assert!(from_origin > 0 && from_origin < layer, "{from_origin} of {layer}");
+    drop(builder);
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn validators_that_read_paths_get_the_siblings_from_the_checkers_or_else_from_the_origin() {
+    for are_checkers_silent in [false, true] {
+        let site = Site::sound(111).await;
+        *site.fleet.net.hook.lock() = Some(Arc::new(move |to, lane| match (to.0, lane) {
+            (2..=4, Lane::Bulk) if are_checkers_silent => pending().boxed(),
+            (5 | 6, Lane::Bulk) if are_checkers_silent => {
+                async { Err(Code::Unavailable.because("no")) }.boxed()
+            }
+            _ => async { Ok(()) }.boxed(),
+        }));
+        let (requests, mut builder) = (site.log_requests(), site.publish_second().await);
+        let expected = site.expected(&in_short_requests().concat()).await;
+        let validate = async |name| {
+            let (mut fork, mut answers) = (reader(&site.stores[&BARE], name), Vec::new());
+            for request in in_short_requests() {
+                answers.extend(fork.run(&request).await);
+            }
+            assert_eq!(answers, expected);
+        };
+        join_all((0..4).map(validate)).await;
+        eventually("it has been run", async || site.stores[&BARE].stats().previews == 1).await;
+        let has_sent_a_share = |is_origin: bool| {
+            let is_share = |it: &Request| {
+                matches!(it, Request::Slice(SliceId { content: Content::Shares(_), .. }))
+            };
+            requests.lock().iter().any(|it| (it.0.0 == ORIGIN) == is_origin && is_share(&it.1))
+        };
+        assert!(has_sent_a_share(are_checkers_silent));
+        let commit = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
+        site.commit_second(&commit, [ORIGIN, BARE].into_iter()).await;
+        drop(builder);
+        site.end().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn one_stale_record_on_the_origin_reaches_no_answer_and_no_block() {
+    let node =
+        |level: u8, group: u64| Record::Node(NodeAt { level, position: group >> (level - 2) });
+    // A group that the block changes, and a sibling, in its first share and in a later one.
+    let stale: [&dyn Fn(u64) -> Record; 4] = [
+        &Record::Group,
+        &|first| Record::Group(first + 1200),
+        &|first| node(2, first + 1),
+        &|first| node(2, first + 1599),
+    ];
+    for stale in stale {
+        let site = Site::with_first_block(112, ORIGIN, stale).await;
+        let (mut builder, store) = (site.publish_second().await, &site.stores[&BARE]);
+        let expected = site.expected(&second_block()).await;
+        let hasher = ForkHasher::new(store.genesis(), &store.tip().trees);
+        let named = hasher.match_for(second_block().iter().filter_map(Op::as_write)).unwrap();
+        let (mut first, mut second, mut third) =
+            (reader(store, 1), reader(store, 2), reader(&site.stores[&2], 3));
+        let (block, short) = (second_block(), in_short_requests());
+        let (matched, written, with_paths) =
+            tokio::join!(first.run_one(named), second.run(&block), third.run(&short[0]));
+        assert_eq!(matched.unwrap_err().code, Code::InvalidArgument);
+        assert_eq!((written, with_paths), (expected, site.expected(&short[0]).await));
+
+        assert_eq!(
+            builder.propose(AttemptId(2), vec![]).await.unwrap_err().code,
+            Code::ForkNotFound
+        );
+        let failed = site.stores.iter().filter(|(_, store)| store.stats().proofs_failed > 0);
+        assert_eq!(Vec::from_iter(failed.map(|(id, _)| *id)), [ORIGIN]);
+        // The same writes make the right block on another server.
+        let mut other = fork_as(store, "other");
+        other.run(&block).await;
+        let commit = Command::Commit(other.propose(AttemptId(3), vec![]).await.unwrap());
+        site.commit_second(&commit, 2..=7).await;
+        drop((builder, first, second, third, other));
+        site.stop_unverified().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_stale_record_on_another_server_stops_no_block_and_gets_into_no_layer() {
+    let site = Site::with_first_block(113, BARE, |first| Record::Group(first + 600)).await;
+    let mut builder = site.publish_second().await;
+    let commit = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
+    site.commit_second(&commit, 1..=6).await;
+    let (damaged, layer) = (&site.stores[&BARE], site.stores[&ORIGIN].layer_bytes(SECOND).unwrap());
+    damaged.apply(vec![2], &commit, &Offer(layer.clone())).await.unwrap().unwrap();
+    assert!(damaged.layer_bytes(SECOND) == Some(layer));
+    assert_eq!((damaged.stats().blocks_pulled, site.stores[&ORIGIN].stats().proofs_failed), (2, 0));
+    drop(builder);
+    site.stop_unverified().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn an_origin_that_freezes_at_any_request_holds_up_no_validator_and_no_commit_for_long() {
+    for answered in [0, 3, 12, 30] {
+        let site = Site::sound(114).await;
+        let mut builder = fork_as(&site.stores[&BARE], "builder");
+        builder.run(&second_block()).await;
+        let left = Mutex::new(answered);
+        *site.fleet.net.hook.lock() = Some(Arc::new(move |to, _| {
+            let mut left = left.lock();
+            *left -= i32::from(to.0 == BARE);
+            if to.0 == BARE && *left < 0 { pending().boxed() } else { async { Ok(()) }.boxed() }
+        }));
+        builder.publish().await.unwrap();
+        let store = &site.stores[&2];
+        eventually("it has heard of it", async || {
+            !store.publications_for_mirror(&[]).await.is_empty()
+        })
+        .await;
+        let (expected, asked) = (site.expected(&second_block()).await, Instant::now());
+        assert_eq!(reader(store, 1).run(&second_block()).await, expected);
+        // It takes a second to find the origin silent, and a publication lives for twelve.
+        assert!(asked.elapsed() < Duration::from_secs(6), "{:?}", asked.elapsed());
+        let commit = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
+        site.commit_second(&commit, 1..=7).await;
+        drop(builder);
+        site.end().await;
+    }
+}
