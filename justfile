@@ -24,6 +24,15 @@ doc:
 reference:
     UPDATE_MANUAL=1 .ci/test --bin forkwood reference::
 
+# The EVM example on a cluster of its own. CI does not build `standalone/`.
+evm:
+    #!/usr/bin/env bash
+    set -euo pipefail
+    dir=$(mktemp -d)
+    trap 'cargo run -q -p forkwood -- cluster down --dir "$dir/c"; rm -rf "$dir"' EXIT
+    cargo run -p forkwood -- cluster up --dir "$dir/c" --voters 1 --hash keccak256
+    cargo run --manifest-path standalone/evm/Cargo.toml -- "$dir/c/client.toml"
+
 # Load and faults on a local cluster: `just chaos --seed 7 --seconds 60`.
 chaos *options:
     cargo run --release -p forkwood -- chaos {{ options }}
