@@ -12,7 +12,7 @@ use forkwood_state::base::fetched::Retained;
 use forkwood_trees::{Field, ForkId, Op, TreeId, seed::mix};
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, atomic::AtomicBool};
 use std::time::{Duration, Instant};
 
 /// A query with its answer, which is at most a group and its path.
@@ -73,9 +73,13 @@ struct Samples {
     written: u32,
 }
 
-/// The replies to one list's rounds.
+/// What one list's rounds have brought.
 #[derive(Default)]
-pub(crate) struct ListPaths(pub Mutex<Vec<Retained>>);
+pub(crate) struct ListPaths {
+    pub replies: Mutex<Vec<Retained>>,
+    /// Whether one has asked for the nodes beside the trees' ends.
+    pub has_ends: AtomicBool,
+}
 
 /// Has a fork's client's lists come with paths, until it is dropped.
 pub(crate) struct Expecting {

@@ -8,10 +8,10 @@ use super::View;
 use super::look_ahead::LookAhead;
 use crate::forest::kept_paths::{FEWEST_KEYS, ListPaths};
 use forkwood_state::base::fetched::Retained;
-use forkwood_state::base::query::Query;
+use forkwood_state::base::query::{Query, Wanted};
 use forkwood_state::keys::Search;
 use forkwood_trees::{Field, LeafIndex, Op, Read, TreeId, Write};
-use std::sync::Weak;
+use std::sync::{Weak, atomic::Ordering::Relaxed};
 
 /// Bounds what a request's reads keep at hand, to about 4 MB. The rest is fetched as it is needed.
 const MAX_QUERIES: usize = 4096;
@@ -69,9 +69,8 @@ impl View {
         let is_in_block =
             |&(tree, key): &(TreeId, Field)| may_revert || !self.adds_low_leaf(tree, key);
         let written = self.keys_to_look_up(writes.clone()).take(MAX_WRITTEN_ITEMS);
-        let mut written = written.filter(is_in_block).map(to_change).peekable();
-        let has_some = written.peek().is_some() && self.block.forest.kept_paths.has_any();
-        queries.extend(written.filter(|query| !(has_some && base.is_at_hand(query))));
+        let for_reads = queries.len();
+        queries.extend(written.filter(is_in_block).map(to_change));
         for cursor in &self.cursors {
             let mut lists = writes.clone().flat_map(|write| &write.trees);
             if let Some(end) = self.beside_end(cursor.tree)
@@ -80,6 +79,12 @@ impl View {
             {
                 queries.push(end);
             }
+        }
+        if queries.len() > for_reads && self.block.forest.kept_paths.has_any() {
+            // The trees' ends came with its lists.
+            let is_kept =
+                |it: &mut Query| matches!(it.wanted, Wanted::Record(_)) || base.is_at_hand(it);
+            queries.extract_if(for_reads.., is_kept).for_each(drop);
         }
         match (look_ahead, arrived) {
             (Some(look_ahead), _) => Box::pin(look_ahead.prefetch(base, &queries)).await,
@@ -97,13 +102,17 @@ impl View {
             && forest.kept_paths.are_expected()
     }
 
-    /// Fetches what writes to `keys` would, and leaves that in `kept`.
+    /// Fetches what writes to `keys` would, and leaves that in `kept`. The first step of a list also
+    /// brings what is beside each tree's end.
     pub(super) async fn fetch_paths(&self, tree: TreeId, keys: &[Field], kept: &Weak<ListPaths>) {
         let Some(kept) = kept.upgrade() else { return };
         let searches = keys.iter().filter_map(|key| self.search(tree, Search::Low, *key));
-        let queries = Vec::from_iter(searches.map(|query| Query { with_path: true, ..query }));
+        let mut queries = Vec::from_iter(searches.map(|query| Query { with_path: true, ..query }));
+        if !kept.has_ends.swap(true, Relaxed) {
+            queries.extend(self.block.forest.trees().filter_map(|tree| self.beside_end(tree)));
+        }
         let fetched = self.block.forest.base.prefetch(&queries).await;
-        kept.0.lock().push(fetched);
+        kept.replies.lock().push(fetched);
     }
 
     /// Adds what [`View::prefetch`] may ask for a request whose turn has yet to come.

@@ -47,9 +47,8 @@ async fn on_a_spread_state_a_view_s_writes_take_no_rounds_wherever_its_fork_is()
         for n in slots {
             raise(view.clone(), n).await.unwrap();
         }
-        view.submit(vec![Read::Sizes.into()]).await.remove(0).unwrap();
-        // The end of the tree is all that they may ask for.
-        assert!(rounds().await - before <= 1, "{} rounds", rounds().await - before);
+        view.roots().await.unwrap();
+        assert_eq!(rounds().await, before);
     }
 }
 

@@ -26,8 +26,9 @@ struct Steps {
 }
 
 impl Steps {
-    /// Their replies are paid for before they leave, so a usual block's all leave at once.
-    const WITH_KEPT_PATHS: Self = Self { keys_each: 512, at_once: 32 };
+    /// Their replies are paid for before they leave, so a usual block's all leave at once. A
+    /// round has room for the trees' ends too.
+    const WITH_KEPT_PATHS: Self = Self { keys_each: 500, at_once: 32 };
 
     /// With a whole base a step takes about a slice. With a spread base it is a large round, which
     /// queues apart from other forks' requests.
