@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use forkwood_state::base::HeldParts;
 use forkwood_state::base::query::{Query, Reply};
+use forkwood_transfer::peers::READS_TIMEOUT;
 use forkwood_trees::{Code, Error, Field, MAX_TREE_SIZE, Result};
 
 /// A batcher never puts this many in one message.
@@ -68,5 +69,91 @@ pub(crate) fn take_reply(mut bytes: Bytes) -> Result<Reply> {
         return Err(malformed("a reply does not add up"));
     }
     bytes.truncate(records_bytes);
-    Ok(Reply { records: bytes, ..reply })
+    Ok(Reply { records: bytes, took: reply.took.min(READS_TIMEOUT), ..reply })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use forkwood_state::base::query::Hit;
+    use forkwood_state::base::{Folding, PartId, Record};
+    use forkwood_state::keys::Search;
+    use forkwood_trees::{BlockNumber, LeafIndex, TreeId};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use std::time::Duration;
+
+    fn reply() -> Reply {
+        let hit = |query, bytes| Hit { query, leaf: LeafIndex(9), is_proof: true, bytes };
+        Reply {
+            folding: Folding { folded: BlockNumber(5), started: BlockNumber(6) },
+            state: None,
+            searched: [PartId(1), PartId(64)].into_iter().collect(),
+            hits: vec![hit(0, 0..2), hit(3, 2..3)],
+            records: Bytes::from_static(b"abc"),
+            took: Duration::from_nanos(7),
+        }
+    }
+
+    /// A change to these raises the version of the peer protocol.
+    #[test]
+    fn golden_bytes() {
+        let key = Query::key(TreeId(1), Search::Low, Field::new([8; 32]));
+        let queries =
+            [Query { with_path: true, ..key }, Query::record(TreeId(2), Record::Group(3))];
+        let mut message = Vec::new();
+        put_queries(&queries, &mut message);
+        assert_eq!(message, [&[1, 1, 0, 32][..], &[8; 32], &[1], &[2, 0, 0, 3, 0]].concat());
+        assert_eq!(take_queries(&message).unwrap(), queries);
+
+        let hits = [2, 0, 9, 1, 0, 2, 3, 9, 1, 2, 3];
+        let bytes = [&b"abc"[..], &[5, 6, 0], &[2, 0, 2, 1, 1], &hits, &[0, 7], &[21, 0, 0, 0]];
+        assert_eq!(put_reply(reply()), bytes.concat());
+        assert_eq!(put_reply(take_reply(bytes.concat().into()).unwrap()), bytes.concat());
+    }
+
+    #[test]
+    fn a_reply_that_does_not_add_up_is_refused() {
+        let spoilers: [fn(&mut Reply); 6] = [
+            |it| it.hits[0].query = 4,
+            |it| it.hits[1].bytes = 1..3,
+            |it| it.hits[1].bytes = 2..4,
+            |it| it.hits[1].leaf = LeafIndex(MAX_TREE_SIZE),
+            |it| it.records = Bytes::from_static(b"abcd"),
+            |it| it.searched = postcard::from_bytes(&[2, 1, 1, 0, 2]).unwrap(),
+        ];
+        for (nth, spoil) in spoilers.into_iter().enumerate() {
+            let mut reply = reply();
+            spoil(&mut reply);
+            assert!(take_reply(put_reply(reply)).is_err(), "{nth}");
+        }
+    }
+
+    #[test]
+    fn mutated_bytes_are_refused_or_give_hits_within_the_records() {
+        let (sound, mut rng) = (put_reply(reply()), StdRng::seed_from_u64(1));
+        for _ in 0..100_000 {
+            let mut bytes = sound.to_vec();
+            for _ in 0..rng.random_range(1..4) {
+                let at = rng.random_range(0..bytes.len());
+                match rng.random_range(0..3) {
+                    0 => drop(bytes.remove(at)),
+                    1 => bytes.insert(at, rng.random()),
+                    _ => bytes[at] = rng.random(),
+                }
+            }
+            let _refused_or_not = take_queries(&bytes);
+            let Ok(reply) = take_reply(bytes.into()) else { continue };
+            let lengths = reply.hits.iter().map(|it| it.bytes.len());
+            assert_eq!(lengths.sum::<usize>(), reply.records.len());
+        }
+    }
+
+    #[test]
+    fn a_message_of_too_many_queries_is_refused() {
+        let mut message = Vec::new();
+        put_queries(&[Query::record(TreeId(0), Record::Group(0)); MAX_QUERIES], &mut message);
+        assert_eq!(take_queries(&message).unwrap().len(), MAX_QUERIES);
+        message.extend_from_within(..5);
+        assert_eq!(take_queries(&message).unwrap_err().message, "a request for too many records");
+    }
 }

@@ -295,14 +295,15 @@ impl Round {
             let query = &self.queries[place];
             let malformed = || Code::Unavailable.because("a holder's reply is malformed");
             let bytes = reply.records.get(hit.bytes.start as usize..hit.bytes.end as usize);
-            let bytes = bytes.ok_or_else(malformed)?;
+            let kind = self.layouts[query.tree.at()].kind;
+            let bytes =
+                bytes.filter(|it| it.len() == query.hit_bytes(kind)).ok_or_else(malformed)?;
             if state.settled[place] {
                 continue;
             }
             match query.wanted {
                 Wanted::Record(record) => {
                     // A record that was only foreseen may be torn, and then is not needed.
-                    let kind = self.layouts[query.tree.at()].kind;
                     if self.effort == Effort::Insist
                         && let Err(error) = record.check(kind, bytes)
                     {

@@ -34,9 +34,13 @@ impl NodeAt {
 
     /// The nodes beside its way up to the top stored level of a tree of this size.
     pub fn siblings_above(self, size: u64) -> impl Iterator<Item = Self> {
-        let beside =
-            move |level| Self { level, position: self.position >> (level - self.level) ^ 1 };
-        (self.level..top_level(size)).map(beside)
+        (self.level..top_level(size)).map(move |level| self.sibling_at(level))
+    }
+
+    /// The node beside its ancestor of this level.
+    #[inline]
+    pub fn sibling_at(self, level: u8) -> Self {
+        Self { level, position: self.position >> (level - self.level) ^ 1 }
     }
 
     #[inline]

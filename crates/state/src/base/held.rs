@@ -58,6 +58,11 @@ impl PartTable {
         in_place.or_else(search).map(|(_, part)| part)
     }
 
+    /// Each part with its id, which is cheaper to read here.
+    pub fn entries(&self) -> impl Iterator<Item = &(PartId, Arc<Part>)> {
+        self.parts.iter()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Part>> {
         self.parts.iter().map(|(_, part)| part)
     }

@@ -57,8 +57,13 @@ impl HeldParts {
     }
 
     pub(super) fn indexed_among(&self, parts: &PartSet) -> PartSet {
+        self.indexed_in(parts, |_| true)
+    }
+
+    /// Those of the `parts` that no index of a tree that `is_asked` lacks.
+    pub(super) fn indexed_in(&self, parts: &PartSet, is_asked: impl Fn(TreeId) -> bool) -> PartSet {
         let mut indexed = parts.clone();
-        let trees = self.layouts.iter().zip(&self.indexes);
+        let trees = self.layouts.iter().zip(&self.indexes).filter(|it| is_asked(it.0.tree));
         for (layout, index) in trees.filter(|(layout, _)| parts.has_tree(layout.tree)) {
             let mut lacking = parts.of_tree(layout.tree);
             if let Some(index) = index.load().as_ref() {

@@ -77,7 +77,7 @@ impl Layout {
                 if at.level < HALF_LEVEL {
                     (stripe, Column::Leaves, in_half(pair(lowest)) + unit - PAIR_BYTES + side)
                 } else if at.level < STRIPE_LEVEL {
-                    (stripe, Column::Nodes, pair(HALF_LEVEL) % STRIPE_HALVES * PAIR_BYTES + side)
+                    (stripe, Column::Nodes, upper_node_offset(at))
                 } else {
                     (None, Column::Nodes, pair(STRIPE_LEVEL) * PAIR_BYTES + side)
                 }
@@ -150,6 +150,13 @@ impl Layout {
             _ => self.half_groups() * self.cell_bytes() - PAIR_BYTES,
         }
     }
+}
+
+/// Where a node from [`HALF_LEVEL`] up lies in its stripe's share of [`Column::Nodes`].
+#[inline]
+pub fn upper_node_offset(at: NodeAt) -> u64 {
+    let pair = ((at.position | 1) << (at.level - HALF_LEVEL)) - 1;
+    pair % STRIPE_HALVES * PAIR_BYTES + (at.position & 1) * NODE_BYTES as u64
 }
 
 pub fn stripes(size: u64) -> Range<u64> {

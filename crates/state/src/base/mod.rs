@@ -5,6 +5,7 @@
 //! A whole base is the top and one part. A spread one reads the parts that it lacks remotely.
 
 pub mod ages;
+mod answer;
 mod at_hand;
 pub(crate) mod column;
 mod cut;

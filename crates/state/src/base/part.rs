@@ -34,6 +34,8 @@ pub struct Part {
     manifest_file: Mutex<File>,
     /// Follows from the manifest, and needs no lock.
     unsettled: AtomicU64,
+    /// The manifest's `folded` and `started`, each stored just after it.
+    folding: [AtomicU64; 2],
     age_log: Mutex<AgeLog>,
     /// Its first tree, from which the lists below count. An extent has no other.
     first_tree: TreeId,
@@ -93,6 +95,7 @@ impl Part {
         }
         let part = Self {
             id,
+            folding: [manifest.folding.folded, manifest.folding.started].map(|it| it.0.into()),
             manifest: Mutex::new(manifest),
             manifest_file: Mutex::new(manifest_file),
             unsettled,
@@ -169,6 +172,18 @@ impl Part {
         self.manifest.lock().folding
     }
 
+    /// It takes no lock, so the cache misses of many parts overlap.
+    #[inline]
+    pub(super) fn folded_at_least(&self) -> BlockNumber {
+        BlockNumber(self.folding[0].load(Ordering::Acquire))
+    }
+
+    /// Likewise. No fold past this block has written anything yet.
+    #[inline]
+    pub(super) fn started_at_least(&self) -> BlockNumber {
+        BlockNumber(self.folding[1].load(Ordering::Acquire))
+    }
+
     /// The newest block whose fold began, and its state if that is known.
     pub fn started(&self) -> (BlockNumber, Option<StateDigest>) {
         let manifest = self.manifest.lock();
@@ -188,7 +203,10 @@ impl Part {
 
     fn show(&self, manifest: Manifest) {
         self.unsettled.store(Unsettled::of(manifest.folding).to_bits(), Ordering::SeqCst);
+        let Folding { folded, started } = manifest.folding;
         *self.manifest.lock() = manifest;
+        self.folding[0].store(folded.0, Ordering::SeqCst);
+        self.folding[1].store(started.0, Ordering::SeqCst);
     }
 
     pub(super) fn set_written_to(&self, block: Option<BlockNumber>) -> Result<()> {

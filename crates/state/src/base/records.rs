@@ -2,11 +2,13 @@
 
 use super::ages::Age;
 use super::column::{ColumnFile, LastMap};
-use super::layout::{Column, Layout, Record, STRIPE_TILES, Spot};
+use super::layout::{
+    Column, HALF_LEVEL, Layout, Record, STRIPE_LEVEL, STRIPE_TILES, Spot, upper_node_offset,
+};
 use super::part::{self, Part};
 use super::patch::{Patch, Purpose};
 use super::short;
-use crate::record::{MAX_GROUP_BYTES, Mask, NodeAt, decode_node};
+use crate::record::{MAX_GROUP_BYTES, Mask, NODE_BYTES, NodeAt, decode_node, group_level};
 use forkwood_disk::{Gather, PAGE_BYTES, Prefetch};
 use forkwood_sched::{self as sched, Phase};
 use forkwood_trees::{Field, Result};
@@ -198,6 +200,48 @@ impl<'a> RecordBatch<'a> {
         read: impl FnOnce(&[u8]) -> T,
     ) -> T {
         let portable = &mut [0; MAX_GROUP_BYTES][..record.bytes(layout.kind)];
+        let is_found = self.copy_record(part, layout, record, spot, portable);
+        read(if is_found { portable } else { &[] })
+    }
+
+    /// Asks for the nodes of [`path_records`](super::query::path_records).
+    pub fn want_path(&mut self, part: &'a Part, layout: &Layout, group: u64) {
+        for at in lower_nodes(layout, group) {
+            self.want(part, layout, Record::Node(at), layout.locate(Record::Node(at)));
+        }
+        let file = part.file(layout.tree, Column::Nodes);
+        let map = self.maps[Column::Nodes as usize].of(file);
+        for (_, bytes) in upper_nodes(layout, group) {
+            file.ages.hint(last_page(&bytes));
+            self.mapped.get_or_insert_default().want(map, bytes);
+        }
+    }
+
+    /// Fills `path` with those nodes, as [`RecordBatch::copy_record`] would one by one.
+    pub fn copy_path(&mut self, part: &'a Part, layout: &Layout, group: u64, path: &mut [u8]) {
+        let mut slots = path.as_chunks_mut::<NODE_BYTES>().0.iter_mut();
+        for (at, slot) in lower_nodes(layout, group).zip(&mut slots) {
+            self.copy_record(part, layout, Record::Node(at), layout.locate(Record::Node(at)), slot);
+        }
+        let file = part.file(layout.tree, Column::Nodes);
+        let map = self.maps[Column::Nodes as usize].of(file);
+        for ((at, bytes), slot) in upper_nodes(layout, group).zip(slots) {
+            if let Some(stored) = map.get(bytes.clone()) {
+                part.unmask(file, last_page(&bytes), Record::Node(at), stored, slot);
+            }
+        }
+    }
+
+    /// Fills `portable`, which is as long as the record, unless its bytes cannot be found.
+    #[inline]
+    pub fn copy_record(
+        &mut self,
+        part: &'a Part,
+        layout: &Layout,
+        record: Record,
+        spot: Spot,
+        portable: &mut [u8],
+    ) -> bool {
         match part.find(layout, record, spot) {
             Found::At(column, bytes) => {
                 let (file, page) = (part.file(layout.tree, column), last_page(&bytes));
@@ -211,20 +255,38 @@ impl<'a> RecordBatch<'a> {
                     if unsettled.admits(file.ages.get(page), file.salt.age(mask)) {
                         portable.copy_from_slice(copy);
                         mask.apply(portable);
-                        return read(portable);
+                        return true;
                     }
                 }
-                let Some(stored) = map.get(bytes) else {
-                    return read(&[]);
-                };
+                let Some(stored) = map.get(bytes) else { return false };
                 part.unmask(file, page, record, stored, portable);
             }
             Found::Padding => {
                 short::encode_padding(layout.kind, record, part.zeros(layout.tree), portable);
             }
         }
-        read(portable)
+        true
     }
+}
+
+/// The nodes of a group's path that lie among the leaves.
+#[inline]
+fn lower_nodes(layout: &Layout, group: u64) -> impl Iterator<Item = NodeAt> {
+    let root = NodeAt { level: group_level(layout.kind), position: group };
+    (root.level..=HALF_LEVEL)
+        .map(move |it| if it == root.level { root } else { root.sibling_at(it - 1) })
+}
+
+/// The rest of them, each with its bytes in the file of nodes.
+#[inline]
+fn upper_nodes(layout: &Layout, group: u64) -> impl Iterator<Item = (NodeAt, Range<usize>)> {
+    let root = NodeAt { level: group_level(layout.kind), position: group };
+    let stripe = layout.stripe_offset(root.first_leaf() >> STRIPE_LEVEL, Column::Nodes);
+    (HALF_LEVEL..STRIPE_LEVEL).map(move |level| {
+        let at = root.sibling_at(level);
+        let start = stripe + upper_node_offset(at) as usize;
+        (at, start..start + NODE_BYTES)
+    })
 }
 
 /// New records for one tree of one part, by the file that each goes to.

@@ -48,6 +48,11 @@ impl Screening<'_> {
 }
 
 impl IndexSnapshot {
+    /// The last block whose keys it has.
+    pub fn block(&self) -> BlockNumber {
+        self.0.block
+    }
+
     /// `with_gaps` is as in [`FoldedKeys::make_filters`].
     #[inline]
     pub fn screen(&self, search: Search, key: &Field, with_gaps: bool) -> Screening<'_> {

@@ -10,6 +10,7 @@ mod look_ahead;
 mod lost_files;
 mod migrating;
 mod moves;
+mod one_round;
 mod passing_faults;
 mod pins;
 mod publishing;

@@ -32,7 +32,7 @@ fn with_prefix(prefix: u64, shared: usize, n: u64) -> Field {
     Field::from_bytes(bytes).unwrap()
 }
 
-async fn key_at(store: &Store, tree: TreeId, index: u64) -> Field {
+pub async fn key_at(store: &Store, tree: TreeId, index: u64) -> Field {
     let read = [Read::Leaf { tree, index: LeafIndex(index) }];
     match store.snapshot(store.tip().number).unwrap().read(&read).await.remove(0) {
         Ok(Answer::Leaf(Some(leaf))) => leaf.key,
