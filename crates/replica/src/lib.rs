@@ -29,7 +29,7 @@ mod golden;
 pub use durable::backup;
 pub use durable::missing_history::{MissingHistory, missing_history};
 pub use durable::survivors::{Doubts, Survivors};
-pub use peer::{ENTRY_BYTES_HEADER, PeerName, PeerService, RPC_MARK};
+pub use peer::{ENTRY_BYTES_HEADER, PeerName, PeerService};
 pub use raft::verify_log;
 pub use raft::voters_file::{check_voters_file, newest_voters};
 pub use roles::holder::{HolderServer, KeptExtents, revoked_on};

@@ -35,7 +35,7 @@ pub use threads::{Threads, rest};
 pub use woken::when_woken;
 pub use work::Share;
 pub use work::timeline::{HolderRounds, Phase, TimeSplit, Timeline, enter, wait_for_pages};
-pub use workers::Workers;
+pub use workers::{Lanes, Workers};
 
 use forkwood_trees::HashKernel;
 use std::sync::{LazyLock, OnceLock};

@@ -84,8 +84,8 @@ pub struct Links {
     pub(super) config: Arc<ReplicaConfig>,
     pub(super) position: watch::Receiver<Arc<Position>>,
     runtime: Handle,
-    /// For [`Links::ask`], whose calls grow with the clients' load.
-    pub reads_runtime: Handle,
+    /// By [`RoundSize`], for the bare connections, whose messages grow with the clients' load.
+    pub reads_runtimes: [Handle; 2],
     /// Addresses of voters whose entry is not applied here yet.
     heard_of: Mutex<HashMap<ServerId, String>>,
     links: Mutex<HashMap<ServerId, Link>>,
@@ -105,12 +105,12 @@ impl Links {
         runtime: Handle,
     ) -> Self {
         let (heard_of, links, names, suspects, sent_bytes, own) = Default::default();
-        let reads_runtime = runtime.clone();
+        let reads_runtimes = [runtime.clone(), runtime.clone()];
         Self {
             config,
             position,
             runtime,
-            reads_runtime,
+            reads_runtimes,
             heard_of,
             links,
             names,
@@ -261,7 +261,7 @@ impl Links {
             size,
             introduction: envelope.encode_to_vec().into(),
             cut: link.cut.clone(),
-            runtime: self.reads_runtime.clone(),
+            runtime: self.reads_runtimes[size as usize].clone(),
             sent_bytes: self.sent_bytes.clone(),
         };
         let dialer = Dialer { delivery_timeout: Some(DELIVERY_TIMEOUT), ..self.dialer(&link) };

@@ -9,7 +9,6 @@ mod serving;
 
 pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, ToLeader};
 pub use dial::Socket;
-pub use forkwood_spread::connection::MARK as RPC_MARK;
 pub use links::{Answerer, Incoming, Lane, Links, Readable};
 pub use message::{Abridged, Asker, Ballot, Feed, Footprint, Health, LOG_HOLD, Receipt, Request};
 pub use serving::{PeerName, PeerService};

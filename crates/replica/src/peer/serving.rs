@@ -43,7 +43,7 @@ impl PeerService {
         Routes::new(PeerServer::new(self).max_decoding_message_size(MAX_MESSAGE_BYTES))
     }
 
-    /// Answers on this task. The socket's first byte, still unread, is [`crate::RPC_MARK`].
+    /// Answers on this task. The socket's first byte, still unread, is that of a bare connection.
     pub async fn serve_rpc(&self, socket: impl Socket) -> std::io::Result<()> {
         let caller = &OnceLock::new();
         let meet = |introduction| {

@@ -71,11 +71,13 @@ impl Replica {
         config.first_holders.archives = crate::durable::first_archives::read(&config)?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let start = |name, fewest| Workers::start(name, (cores / 2).clamp(fewest, 4));
-        let (raft, reads) = (start("replica", 2)?, start("reads", 1)?);
+        let (raft, large) = (start("replica", 2)?, start("transfers", 1)?);
+        // A round's replies come together, and one thread takes them in one waking.
+        let reads = Workers::start("reads", 1)?;
         let mut node = Node::new(config, raft.handle().clone())?;
-        node.links.reads_runtime = reads.handle().clone();
+        node.links.reads_runtimes = [&reads, &large].map(|it| it.handle().clone());
         let node = Arc::new(Host::new(node));
-        let (runtimes, holding) = (vec![raft, reads], Mutex::default());
+        let (runtimes, holding) = (vec![raft, reads, large], Mutex::default());
         let mut owner = Owner { node: node.clone(), roles: None, holding, runtimes, claim };
         let holding = joined(node.runtime.spawn(lifecycle::start(node.clone(), unclaimed)).await)??;
         owner.roles = holding.as_ref().map(|holding| Roles::join(&node, &holding.0));

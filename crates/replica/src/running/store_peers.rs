@@ -55,7 +55,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
         Ok((store, position))
     });
     let (store, position) = opened.await.map_err(OpenError::Refused)??;
-    let carrier = node.links.reads_runtime.enter();
+    let carrier = node.links.reads_runtimes[RoundSize::Large as usize].enter();
     let peers = StorePeers::new(node);
     store.connect_over(Some(peers.clone()), node.me.id, peers);
     drop(carrier);

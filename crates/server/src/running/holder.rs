@@ -17,12 +17,10 @@ use forkwood_proto::{
     proto::ServerStatus,
     wire::{self, Counted, Socket, Traffic},
 };
-use forkwood_replica::{
-    HolderServer, PeerName, PeerService, RPC_MARK, ReplicaConfig, StatusSource,
-};
-use forkwood_spread::connection::DELIVERY_TIMEOUT;
+use forkwood_replica::{HolderServer, PeerName, PeerService, ReplicaConfig, StatusSource};
+use forkwood_sched::Lanes;
+use forkwood_spread::connection::{DELIVERY_TIMEOUT, RoundSize};
 use forkwood_trees::Result;
-use futures::FutureExt;
 use hyper::server::conn::http2;
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
@@ -41,11 +39,15 @@ use tokio::{
 
 /// A peer that has lost power never closes its connections.
 const PING_PERIOD: Duration = Duration::from_secs(60);
+/// A holder has a few busy fork servers, and each sends its small rounds on one connection.
+const MOST_ANSWERING_THREADS: usize = 4;
 
 struct PeersOnly {
     service: PeerService,
     tasks: Tasks,
     traffic: Arc<Traffic>,
+    /// For the connections of small rounds.
+    lanes: Lanes,
 }
 
 pub(crate) async fn serve(
@@ -72,7 +74,9 @@ pub(crate) async fn serve(
     let listener = Listener::bind(config, gate).await?;
     let pages = HolderMonitor { config: config.clone(), holder: holder.clone() };
     let monitoring = monitor.run(Arc::new(pages), tasks.clone());
-    let entrance = PeersOnly { service: holder.peer_service(), tasks, traffic };
+    let cores = Handle::current().metrics().num_workers();
+    let lanes = Lanes::start("answers", cores.min(MOST_ANSWERING_THREADS))?;
+    let entrance = PeersOnly { service: holder.peer_service(), tasks, traffic, lanes };
     tracing::info!(id = config.id.0, address = config.member()?.address, "holding");
     tokio::select! {
         failure = holder.stopped() => Err(failure),
@@ -110,39 +114,69 @@ impl Entrance for PeersOnly {
     }
 
     async fn admit(self: Arc<Self>, tls: Option<Arc<Gate>>, tcp: Counted) -> Result<(), Failure> {
-        let (pass, serving): (Option<Pass>, _) = match tls {
+        match tls {
             Some(tls) => {
                 let (identity, pass, socket) = tls.admit(tcp).await?;
                 identity.require(Access::Peer)?;
                 let service = self.service.for_caller(Some(PeerName(identity.name.into())));
-                (Some(pass), serve_peer(service, socket, |tls| tls.get_ref().0).boxed())
+                let sorting = self.clone().sort(service, Some(pass), socket, |it| it.get_mut().0);
+                self.spawn(logged(sorting));
             }
-            None => (None, serve_peer(self.service.for_caller(None), tcp, |tcp| tcp).boxed()),
-        };
-        self.spawn(async move {
-            let ended = tokio::select! {
-                biased;
-                void = until_void(pass) => Err(void),
-                ended = serving => ended,
-            };
-            if let Err(error) = ended {
-                tracing::debug!("connection ended: {error}");
+            None => {
+                let service = self.service.for_caller(None);
+                self.spawn(logged(self.clone().sort(service, None, tcp, |tcp| tcp)));
             }
-        });
+        }
         Ok(())
     }
 }
 
-async fn serve_peer<S: Socket + 'static>(
-    service: PeerService,
-    socket: S,
-    tcp_of: fn(&S) -> &Counted,
-) -> Result<(), Failure> {
-    let mut socket = BufReader::with_capacity(1, socket);
-    if timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
-        tcp_of(socket.get_ref()).give_up_after(DELIVERY_TIMEOUT);
-        return Ok(service.serve_rpc(socket).await?);
+impl PeersOnly {
+    /// Serves a connection by its first byte, which nothing has read yet.
+    async fn sort<S: Socket + 'static>(
+        self: Arc<Self>,
+        service: PeerService,
+        pass: Option<Pass>,
+        socket: S,
+        tcp_of: fn(&mut S) -> &mut Counted,
+    ) -> Result<(), Failure> {
+        let mut socket = BufReader::with_capacity(1, socket);
+        let size = RoundSize::of_connection(timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await??);
+        let (tcp, mut runtime) = (tcp_of(socket.get_mut()), Handle::current());
+        if size.is_some() {
+            tcp.give_up_after(DELIVERY_TIMEOUT);
+        }
+        if size == Some(RoundSize::Small) {
+            runtime = self.lanes.least_busy().clone();
+            let _entered = runtime.enter();
+            tcp.move_to_this_runtime()?;
+        }
+        let socket: Box<dyn Socket> = Box::new(socket);
+        let serving = async move {
+            match size {
+                Some(_) => Ok(service.serve_rpc(socket).await?),
+                None => serve_grpc(service, socket).await,
+            }
+        };
+        let while_valid = async {
+            tokio::select! {
+                biased;
+                void = until_void(pass) => Err(void),
+                ended = serving => ended,
+            }
+        };
+        self.tasks.spawn_on(&runtime, logged(while_valid));
+        Ok(())
     }
+}
+
+async fn logged(serving: impl Future<Output = Result<(), Failure>>) {
+    if let Err(error) = serving.await {
+        tracing::debug!("connection ended: {error}");
+    }
+}
+
+async fn serve_grpc(service: PeerService, socket: Box<dyn Socket>) -> Result<(), Failure> {
     let routes = TowerToHyperService::new(service.routes().prepare());
     let connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
@@ -152,6 +186,6 @@ async fn serve_peer<S: Socket + 'static>(
         .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
         .max_concurrent_streams(wire::MAX_STREAMS)
         .max_pending_accept_reset_streams(wire::MAX_STREAMS as usize)
-        .serve_connection(TokioIo::new(Box::new(socket) as Box<dyn Socket>), routes);
+        .serve_connection(TokioIo::new(socket), routes);
     Ok(connection.await?)
 }

@@ -21,7 +21,8 @@ use crate::{
 use bytes::Bytes;
 use forkwood_proto::wire::{self, Counted, Socket, Traffic, Window};
 
-use forkwood_replica::{PeerName, RPC_MARK};
+use forkwood_replica::PeerName;
+use forkwood_spread::connection::RoundSize;
 use forkwood_store::Share;
 use forkwood_trees::Result;
 use h2::{Ping, PingPong};
@@ -233,7 +234,10 @@ async fn serve_connection(
     let mut intake = Intake::new((!is_peer).then(|| caller.connection.clone()));
     let serving = async {
         let mut socket = BufReader::with_capacity(1, socket);
-        if is_peer && timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await?? == [RPC_MARK] {
+        if is_peer
+            && RoundSize::of_connection(timeout(HANDSHAKE_TIMEOUT, socket.fill_buf()).await??)
+                .is_some()
+        {
             let name = Some(PeerName(caller.identity.name.as_str().into()));
             return Ok(router
                 .node

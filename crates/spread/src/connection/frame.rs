@@ -9,8 +9,6 @@ use std::{io, pin::Pin};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::io::poll_read_buf;
 
-/// The first byte of a bare connection, with which HTTP/2 never starts.
-pub const MARK: u8 = 0xfd;
 pub(super) const MAX_BODY_BYTES: usize = 64 << 20;
 const HEAD_BYTES: usize = 13;
 /// A read has room for a small message at least, and a buffer grows by up to the larger amount.
@@ -29,6 +27,18 @@ pub enum RoundSize {
     Large,
 }
 
+impl RoundSize {
+    /// The first byte of such a connection, with which HTTP/2 never starts.
+    const fn mark(self) -> u8 {
+        0xfd + self as u8
+    }
+
+    /// `None` unless a connection that starts with these bytes is a bare one.
+    pub fn of_connection(start: &[u8]) -> Option<Self> {
+        [Self::Small, Self::Large].into_iter().find(|size| start.first() == Some(&size.mark()))
+    }
+}
+
 /// Which part of a server a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipient {
@@ -43,7 +53,7 @@ pub enum Recipient {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
     /// The first frame. Its body says who calls.
-    Introduction(RoundSize),
+    Introduction,
     Request(Recipient),
     /// Asks for a sign of life, or is one.
     Pulse,
@@ -53,9 +63,8 @@ pub(super) enum Kind {
 }
 
 /// By their bytes.
-const KINDS: [Kind; 8] = [
-    Kind::Introduction(RoundSize::Small),
-    Kind::Introduction(RoundSize::Large),
+const KINDS: [Kind; 7] = [
+    Kind::Introduction,
     Kind::Request(Recipient::Server),
     Kind::Request(Recipient::Extents),
     Kind::Request(Recipient::Base),
@@ -122,8 +131,8 @@ pub(super) struct Outbox {
 impl Outbox {
     /// For a connection's calling end.
     pub fn opening(size: RoundSize, introduction: &[u8]) -> Self {
-        let mut outbox = Self { frames: vec![MARK], ..Self::default() };
-        outbox.put(Kind::Introduction(size), 0, [introduction]);
+        let mut outbox = Self { frames: vec![size.mark()], ..Self::default() };
+        outbox.put(Kind::Introduction, 0, [introduction]);
         outbox
     }
 

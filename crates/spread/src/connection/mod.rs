@@ -1,7 +1,8 @@
 //! A bare connection between two servers, for messages that are small and many.
 //!
-//! It opens with [`MARK`] and the caller's introduction. Then come numbered requests one way, and
-//! their replies in any order the other way. Rounds travel on it, and so do other small calls.
+//! It opens with a byte for its [`RoundSize`], and the caller's introduction. Then come numbered
+//! requests one way, and their replies in any order the other way. Rounds travel on it, and so do
+//! other small calls.
 
 mod calling;
 mod frame;
@@ -10,7 +11,7 @@ mod serving;
 mod tests;
 
 pub use calling::{Connection, OnReply, Opening, refused_by};
-pub use frame::{MARK, Recipient, RoundSize};
+pub use frame::{Recipient, RoundSize};
 pub use serving::serve;
 
 use std::time::Duration;

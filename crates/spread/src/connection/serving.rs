@@ -14,8 +14,8 @@ const REQUESTS_AT_ONCE: usize = 64;
 /// The serving end keeps the connection of a caller that is paused for this long, or up to twice.
 const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Answers on this task, and a request that waits holds up no other. The socket's first byte, still
-/// unread, is [`super::MARK`]. `meet` takes the caller's introduction, and gives what answers it.
+/// Answers on this task, and a request that waits holds up no other. The socket's first byte is
+/// still unread. `meet` takes the caller's introduction, and gives what answers it.
 pub async fn serve<A, F>(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     meet: impl FnOnce(Bytes) -> A,
@@ -50,9 +50,9 @@ where
     F: Future<Output = Result<Bytes>>,
 {
     let (mut inbox, mut outbox) = (Inbox::default(), Outbox::default());
-    socket.read_u8().await?;
+    let size = RoundSize::of_connection(&[socket.read_u8().await?]);
     let first = poll_fn(|cx| inbox.poll_next(Pin::new(&mut socket), cx)).await?;
-    let Some(Frame { kind: Kind::Introduction(size), body, .. }) = first else {
+    let (Some(size), Some(Frame { kind: Kind::Introduction, body, .. })) = (size, first) else {
         return Err(malformed("no introduction"));
     };
     let (answer, mut waiting) = (meet(body), FuturesUnordered::new());

@@ -57,7 +57,7 @@ fn why(outcome: Result<Bytes>) -> String {
 #[tokio::test]
 async fn an_idle_caller_asks_for_a_sign_of_life_and_does_not_hang_up() {
     let ((_idle, mut socket), inbox) = (connected(RoundSize::Small), &mut Inbox::default());
-    assert_eq!(socket.read_u8().await.unwrap(), MARK);
+    assert_eq!(socket.read_u8().await.unwrap(), 0xfd);
     assert_eq!(next(inbox, &mut socket).await.unwrap().body, "me");
     let second = next(inbox, &mut socket).await.map(|it| it.kind);
     assert_eq!(second, Some(Kind::Pulse), "it hung up on a peer that was well");
@@ -136,14 +136,14 @@ async fn a_frame_that_is_too_long_or_of_the_wrong_kind_ends_the_connection_at_ei
     let head = |length: usize, kind| {
         [&(length as u32).to_le_bytes()[..], &1u64.to_le_bytes(), &[kind]].concat()
     };
-    for garbage in [head(MAX_BODY_BYTES + 1, 6), head(0, 200), head(0, 0), head(0, 7)] {
+    for garbage in [head(MAX_BODY_BYTES + 1, 5), head(0, 200), head(0, 0), head(0, 6)] {
         let (caller, mut socket) = connected(RoundSize::Small);
         let outcome = post(&caller, b"");
         socket.write_all(&garbage).await.unwrap();
         assert_eq!(why(outcome.await), "server 1: its connection broke");
 
         let (mut near, far) = tokio::io::duplex(1 << 16);
-        near.write_all(&[&[MARK][..], &head(0, 0), &garbage].concat()).await.unwrap();
+        near.write_all(&[&[0xfd][..], &head(0, 0), &garbage].concat()).await.unwrap();
         assert_eq!(echo(far).await.unwrap().unwrap_err().kind(), std::io::ErrorKind::InvalidData);
     }
 }

@@ -3,8 +3,9 @@
 mod wire;
 
 use forkwood_replica::{
-    AdminCommand, Member, PeerService, Phase, RPC_MARK, Replica, ReplicaConfig, ReplicaStatus, Role,
+    AdminCommand, Member, PeerService, Phase, Replica, ReplicaConfig, ReplicaStatus, Role,
 };
+use forkwood_spread::connection::RoundSize;
 use forkwood_store::{Command, Fork, Store, Verdict};
 use forkwood_trees::{
     AttemptId, BlockNumber, Code, Field, Genesis, Header, LeafIndex, Read, ServerId, TreeId, Write,
@@ -112,7 +113,9 @@ impl Cluster {
             async move {
                 let mut first = [0];
                 match tcp.peek(&mut first).await {
-                    Ok(_) if first == [RPC_MARK] => drop(converse.serve_rpc(tcp).await),
+                    Ok(_) if RoundSize::of_connection(&first).is_some() => {
+                        drop(converse.serve_rpc(tcp).await)
+                    }
                     _ => drop(for_grpc.unbounded_send(Ok(tcp))),
                 }
                 Ok(())
