@@ -15,8 +15,10 @@
 
 **Two siblings.** A change of voters under 0.4.0 or 0.5.0, while that voter stayed down, hid the old one. But at such a change those releases guess the earlier sets, and store every lowest part of the present one: {1}, {1, 2} and {1, 2, 4}. The members of a set with all those parts are now doubted too. Only a cluster that once shrank to its first voter has them by chance, and then just its dead voters are doubted.
 
-And a voter that was killed between its copy of the state and its first word took that copy for its own store, and denied its history. The file `began-empty` is now written before the copy.
+And a voter that was killed between its copy of the state and its first word took that copy for its own store, and denied its history. Its superblock now says so before the copy.
 
-**What stands.** A founder is not doubted that a `restore` of 0.2.0 gave a history, though every founder then has the same. Nor is a voter that copied the state onto an empty mount point under 0.4.0 or 0.5.0, and is upgraded like that: nothing tells its store from any other.
+**A third.** A voter that copied the state onto an empty mount point under an old release, and was upgraded like that, denied its history too. Nothing tells its store from any other. But each archive of those releases was a follower first, and the chain file keeps every stamp. So a voter that has yet to speak, and that any stamp lists as a follower, counts as an archive without its volume. The cost falls on a plain follower that 0.3.0 or earlier made a voter: it needs `forkwood adopt --no-history` once. To doubt all voters of that time would have asked that of every cluster that ever replaced one.
 
-**Tests.** `old_data::a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late` and `old_data::so_is_one_that_stayed_down_while_a_later_release_changed_the_voters`, on data that the releases wrote.
+**What stands.** A founder is not doubted that a `restore` of 0.2.0 gave a history, though every founder then has the same.
+
+**Tests.** `old_data::archives::a_voter_that_was_an_archive_is_missed_while_it_is_down_or_its_disk_is_late`, `so_is_one_that_stayed_down_while_a_later_release_changed_the_voters` and `and_one_that_such_a_release_has_filled_on_an_empty_mount_point`, on data that the releases wrote.

@@ -75,7 +75,7 @@ pub fn check_may_serve(dir: &Path) -> Result<()> {
 }
 
 fn check_is_served_by(dir: &Path, user: u32) -> Result<()> {
-    Inspected::of(dir)?.servers_user().map_or(Ok(()), |owner| check_is_owner(dir, owner, user))
+    Inspected::servers_user(dir)?.map_or(Ok(()), |owner| check_is_owner(dir, owner, user))
 }
 
 fn check_is_owner(dir: &Path, owner: u32, user: u32) -> Result<()> {

@@ -170,6 +170,13 @@ impl Journal {
         file.sync()
     }
 
+    /// Gives a closed journal the `version` that its next record would.
+    pub fn raise(disk: &Disk, path: &Path, magic: [u8; 8], version: u16) -> io::Result<()> {
+        let file = disk.open(path)?;
+        file.write_at(&Header { version, ..Header::read(&file, magic, version)? }.encode(), 0)?;
+        file.sync()
+    }
+
     /// Adds a record, which is durable after [`Journal::sync`]. After an error the journal may be
     /// appended to again.
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {

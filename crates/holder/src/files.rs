@@ -10,15 +10,15 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-const VERSION: u32 = 1;
-
 /// A file that is replaced as a whole.
 pub(crate) trait Saved: Serialize + DeserializeOwned {
     const NAME: &str;
     const MAGIC: &[u8; 8];
+    /// Earlier ones are read alike.
+    const VERSION: u32 = 1;
 
     fn sealed(&self) -> Vec<u8> {
-        record::sealed_versioned(Self::MAGIC, VERSION, self)
+        record::sealed_versioned(Self::MAGIC, Self::VERSION, self)
     }
 }
 
@@ -53,6 +53,8 @@ pub(crate) struct Journal {
 impl Saved for Identity {
     const NAME: &str = "holder";
     const MAGIC: &[u8; 8] = b"FKWDHOLD";
+    /// Since release 0.6.0, which bars the directory to earlier ones.
+    const VERSION: u32 = 2;
 }
 
 impl Saved for Crowns {
@@ -107,10 +109,13 @@ impl Files {
         let (sealed, damaged) =
             (self.disk.read(&path)?, || record::damaged(path.display().to_string()));
         match record::open_versioned(&sealed, T::MAGIC).ok_or_else(damaged)? {
-            (VERSION, body) => postcard::from_bytes(body).map(Some).map_err(|_| damaged()),
+            (version, body) if version <= T::VERSION => {
+                postcard::from_bytes(body).map(Some).map_err(|_| damaged())
+            }
             (other, _) => Err(Code::Storage.because(format!(
-                "{} has format {other}, and this build reads {VERSION}",
-                path.display()
+                "{} has format {other}, and this build reads {}",
+                path.display(),
+                T::VERSION
             ))),
         }
     }

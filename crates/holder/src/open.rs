@@ -178,6 +178,7 @@ impl Inner {
         let mut work = self.work.lock();
         let folded = self.finish_fold(&mut work, None);
         folded.and(self.set_aside_the_wrong(self.copies(|_| true)))?;
+        self.files.repair(&*self.identity.lock())?;
         self.files.repair(&self.crowns())?;
         for extent in self.files.extents()? {
             self.files.clear(extent, Place::Leaving)?;

@@ -8,7 +8,6 @@ use forkwood_state::base::layout::Layout;
 use forkwood_state::base::manifest::{Manifest, StateDigest};
 use forkwood_state::base::{Cut, PartId};
 use forkwood_state::load::{LeafSource, TreeLoader, subtree::hash_top};
-use forkwood_state::names::is_tie;
 use forkwood_state::options::Options;
 use forkwood_transfer::copy::PartCopy;
 use forkwood_transfer::slice::Crown;
@@ -129,7 +128,7 @@ fn make<T>(
     let lock = options.lock(dir)?;
     let (disk, marker) = (&lock.anchored(&options.disk), dir.join(UNFINISHED));
     let mut names = disk.list(dir)?;
-    names.retain(|name| ![LOST_AND_FOUND, UNFINISHED].contains(&&**name) && !is_tie(name));
+    names.retain(|name| ![LOST_AND_FOUND, UNFINISHED].contains(&&**name));
     let is_begun = marker.try_exists()?;
     if let Some(name) = names.first().filter(|_| !is_begun) {
         let why = format!("a holder needs an empty directory, but {} has {name}", dir.display());

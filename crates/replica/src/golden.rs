@@ -57,9 +57,12 @@ fn actions() {
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     let written = declared.stock.blocks.clone();
-    let (id, intake) = (ServerId(4), forkwood_store::Intake { store: 5, folded: first, written });
+    let (id, intake) = (
+        ServerId(4),
+        forkwood_store::Intake { folded: first, written, skipped: Default::default() },
+    );
     let has = Action::HistoryHas { id, declared: declared.clone(), intake };
-    assert_stored_as(has, "0f04030901090a00050901090a");
+    assert_stored_as(has, "0f04030901090a000901090a00");
     assert_stored_as(Action::Archived { id, declared }, "0904030901090a00");
     assert_stored_as(Action::ExpectArchive { id: ServerId(4), address: "d".into() }, "0d040164");
     assert_stored_as(Action::ExpectHistory { id: ServerId(4), address: "d".into() }, "0e040164");

@@ -10,10 +10,12 @@ use forkwood_trees::Result;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::io::ErrorKind::{InvalidData, NotFound};
 use std::path::Path;
 
 const MAGIC: [u8; 8] = *b"FKWDCHAN";
-const VERSION: u16 = 2;
+/// Release 0.5.0 wrote 2.
+const VERSION: u16 = 3;
 /// A start that finds more events than this after the checkpoint indexes them first.
 const MOST_REPLAYED: u64 = 4096;
 
@@ -76,6 +78,14 @@ impl ChainLog {
 
     pub fn adopt(disk: &Disk, path: &Path) -> Result<()> {
         Ok(Journal::adopt(disk, path, MAGIC, VERSION)?)
+    }
+
+    /// Gives the file the present version, if it is there and its header is sound.
+    pub(crate) fn bar_earlier_releases(disk: &Disk, path: &Path) -> Result<()> {
+        match Journal::raise(disk, path, MAGIC, VERSION) {
+            Err(error) if matches!(error.kind(), NotFound | InvalidData) => Ok(()),
+            raised => Ok(raised?),
+        }
     }
 
     pub fn stamp(&self) -> Vec<u8> {

@@ -154,12 +154,12 @@ pub struct HistoryId(pub u64);
 /// What is sure to have gone into a history, so that a gap there is a loss.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intake {
-    /// Names the store that feeds it. A copy of the state has another name.
-    pub store: u64,
     /// A store folds a block only once its history has that.
     pub folded: BlockNumber,
     /// What its spans have on their disk.
     pub written: BlockSet,
+    /// The blocks that its data directory knows no store there to have folded.
+    pub skipped: BlockSet,
 }
 
 /// What one store has, up to its tip.

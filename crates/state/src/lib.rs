@@ -12,6 +12,7 @@ pub mod command;
 pub mod inventory;
 pub mod names;
 pub mod record;
+pub mod superblock;
 
 // The files: the base, each recent block's layer, the indexes, the chain and the archive.
 pub mod archive;

@@ -1,11 +1,10 @@
 //! The names in a store's volumes that an archive must know too, since `layers/` may be moved there.
 
+use crate::superblock::Superblock;
 use forkwood_disk::LOST_AND_FOUND;
 
 /// The name under which a copy is made: in the data directory, in `base/` and in `layers/`.
 pub const INCOMING: &str = "incoming";
-/// Begins the name of an empty file that ties a volume to its data directory.
-pub(crate) const TIE: &str = "store-id-";
 /// In `layers/`: the layers that a store found there at its upgrade, of blocks that it does not know.
 pub(crate) const SET_ASIDE: &str = "set-aside";
 /// In an archive, or in `layers/` while that has no room: the layers of a store that was replaced.
@@ -21,15 +20,11 @@ pub fn share_named(name: &str) -> Option<(u16, u16)> {
     share.parse().ok().zip(shares.parse().ok())
 }
 
-pub fn is_tie(name: &str) -> bool {
-    name.starts_with(TIE)
-}
-
 /// Whether a store's `layers/` may have this name: a layer, a draft of one, or one of the above.
 pub(crate) fn is_among_layers(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or_default();
     stem.parse::<u64>().is_ok()
-        || is_tie(name)
+        || Superblock::has_name(name)
         || [INCOMING, SET_ASIDE, LOST_AND_FOUND].contains(&name)
         || stem == WINDOW
 }

@@ -58,8 +58,7 @@ pub use forkwood_state::command::{
     Candidate, Command, LayerSource, Links, NoPeers, Setting, Squash, Verdict,
 };
 pub use forkwood_state::directory::{
-    BASE, Claim, Contents, ENDED_HISTORY, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT,
-    RAFT_LOG, Work,
+    BASE, Claim, Contents, EXTENTS, HOW_TO_EMPTY, HistoryPlace, Inspected, RAFT, RAFT_LOG, Work,
 };
 pub use forkwood_state::inventory::{BlockSet, HistoryId, Intake, Inventory, Stock};
 pub use forkwood_state::layer::files::LAYERS;
@@ -72,7 +71,11 @@ pub use forkwood_state::verify::Verified;
 // These are only for tests and tools.
 pub use forkwood_spread::Route;
 #[doc(hidden)]
-pub use forkwood_state::{base, keys, layer, record};
+pub use forkwood_state::{
+    base, keys, layer,
+    migration::{has_markers, write_superblocks},
+    record, superblock,
+};
 pub use forkwood_transfer::copy::{
     Shortfall, abandon_copy, back_up_chain, back_up_state, copy_archive, copy_orders,
     copy_proved_state, copy_state, finish_copy, is_being_copied, lacks_archive, make_room_for_copy,
@@ -141,6 +144,8 @@ pub(crate) struct Inner {
     pub archived: Option<archiving::Archived>,
     /// The blocks that the server may have on any volume, mounted or not.
     archived_elsewhere: Mutex<BlockSet>,
+    /// Its directory, and what that and its volumes said of themselves when it was opened.
+    superblocks: (std::path::PathBuf, Vec<superblock::Superblock>),
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,
     /// Held by the one command that is being applied, with the error that stopped all further ones.

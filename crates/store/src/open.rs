@@ -16,13 +16,14 @@ use forkwood_state::directory::{
     BASE, CHAIN, CHAIN_DRAFT, Contents, DirectoryLock, Inspected, Paths, Volumes,
 };
 use forkwood_state::disk_state::DiskState;
-use forkwood_state::layer::files::{LAYERS, LayerFiles};
+use forkwood_state::layer::files::LayerFiles;
 use forkwood_state::layer::links::NodePointer;
 use forkwood_state::load::{Seeded, load, load_top};
-use forkwood_state::migration::format_1::upgrade_logging;
+use forkwood_state::migration::migrate;
 use forkwood_state::offline::OfflineStore;
 use forkwood_state::options::Options;
 use forkwood_state::orders::Orders;
+use forkwood_state::superblock::Place;
 use forkwood_transfer::copy::CopySessions;
 use forkwood_trees::{Code, Error, Genesis, Result, TreeState};
 use itertools::Itertools;
@@ -153,7 +154,7 @@ impl Store {
         lock: DirectoryLock,
         found: &Inspected,
     ) -> Result<Self> {
-        upgrade_logging(&options.disk, dir)?;
+        migrate(&options.disk, dir)?;
         let (OfflineStore { base, chain, files: layer_files, layer_set, .. }, chain_log) =
             OfflineStore::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
         let reader = Arc::new(Reader::default());
@@ -194,11 +195,11 @@ impl Store {
         let orders = Orders::new(&options.disk, dir, is_archive);
         if !options.disk.is_read_only() {
             let volumes = Volumes::of(dir)?;
-            if volumes.is_in_doubt(LAYERS) {
+            if volumes.is_in_doubt(Place::Layers) {
                 // A crash leaves such layers, but so does a copy of this store that has gone on.
                 layer_files.set_aside_from(chain.summary().next_number)?;
             }
-            volumes.adopt(&options.disk)?;
+            volumes.use_them(&options.disk)?;
             layer_files.create_dir()?;
             layer_files.retain(|block| layers.contains_key(&block))?;
             orders.retain(|block| layers.contains_key(&block))?;
@@ -213,6 +214,7 @@ impl Store {
         let inner = Arc::new(Inner {
             archived,
             archived_elsewhere: Default::default(),
+            superblocks: (dir.into(), Volumes::of(dir)?.superblocks()?),
             sessions: CopySessions::new(layer_set.folded),
             link: Default::default(),
             reader,

@@ -10,6 +10,7 @@ use forkwood_state::migration::format_1::verify_format_1;
 use forkwood_state::offline::OfflineStore;
 use forkwood_state::orders::Orders;
 use forkwood_state::record::damaged;
+use forkwood_state::superblock::Superblock;
 use forkwood_state::verify::Verified;
 use forkwood_transfer::copy::canonical_among;
 use forkwood_trees::{Code, Result};
@@ -33,6 +34,7 @@ impl Store {
     ) -> Result<Verified> {
         let (lock, found) = DirectoryLock::of_store(dir, &Disk::read_only(), &Weak::new())?;
         found.check_keeps_history()?;
+        Superblock::verify(dir)?;
         Self::check_old_share(dir, holds)?;
         if let Some(verified) = verify_format_1(dir, progress)? {
             return Ok(verified);
@@ -62,14 +64,14 @@ fn verify_orders(disk: &Disk, dir: &Path, store: &OfflineStore) -> Result<()> {
             return Err(damaged(format!("the order of block {block}'s writes")));
         }
     }
-    if is_archive && let Some(first) = Archive::first_order(dir)? {
+    if is_archive && let Some(first) = Archive::superblock(dir)?.first_order {
         let own = orders.inventory(chain)?;
         let kept = own.possible.orders.first().map_or(BlockSet::after(own.tip), BlockSet::since);
         let lost = canonical_among(chain, &BlockSet::since(first).without(&kept))?;
         if !lost.is_empty() {
             return Err(Code::Corrupt.because(format!(
-                "it has lost the witnesses of {lost}; to go on without them, delete its file \
-                 `archive/first-order-{first}`"
+                "it has lost the witnesses of {lost}; to go on without them, run `forkwood \
+                 adopt --gaps` on it"
             )));
         }
     }

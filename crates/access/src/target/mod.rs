@@ -7,7 +7,7 @@ use crate::stopped::open_unchanged;
 use anyhow::Context;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_disk::Disk;
-use forkwood_store::{Options, Share, Store};
+use forkwood_store::{Options, Share, Store, has_markers};
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, ExpectedRoots, Genesis, Header, Op, Read, Result,
 };
@@ -60,7 +60,8 @@ impl Target {
         let (store, copy) = if Store::needs_upgrade(dir) {
             let copy = TempDir::with_prefix("forkwood-")?;
             (open_unchanged(dir, reading, copy.path())?, Some(Arc::new(copy)))
-        } else if is_writable(dir) && (found.is_a_servers() || !is_replicated) {
+        } else if is_writable(dir) && !has_markers(dir)? && (found.is_a_servers() || !is_replicated)
+        {
             // It may have crashed, and then has to finish what it was doing.
             drop(claim);
             (Store::open(dir, Options::default())?, None)

@@ -1,6 +1,7 @@
 //! The subcommands, a file for each or for a few that belong together.
 
 mod admin;
+mod adopt;
 mod backup;
 mod bench;
 mod block;
@@ -85,6 +86,8 @@ pub enum Command {
     Verify(verify::Args),
     /// Bring a stopped server's config and data up from an earlier release
     Upgrade(upgrade::Args),
+    /// Vouch for the volumes or the history of a data directory that is refused or doubted
+    Adopt(adopt::Args),
     /// Copy a running cluster's state into a directory, verify it, and keep it current
     Backup(backup::Args),
     /// Make a verified data directory from a backup
@@ -128,6 +131,7 @@ impl Command {
             Self::Admin(command) => command.run().await,
             Self::Verify(args) => args.run().await,
             Self::Upgrade(args) => args.run(),
+            Self::Adopt(args) => args.run(),
             Self::Backup(args) => args.run().await,
             Self::Restore(args) => args.run().await,
             Self::Export(args) => args.run().await,

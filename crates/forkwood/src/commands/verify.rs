@@ -75,6 +75,7 @@ impl Args {
 
 /// Reads the small files that a backup has beside its store.
 fn check_notes(dir: &Path) -> Result<()> {
+    forkwood_store::superblock::Superblock::verify(dir)?;
     shares::Manifest::read(dir)?;
     Disk::read_only().read_note(&dir.join(recorded::FOLLOWED_FILES))?;
     recorded::read(dir).map(drop)
@@ -109,7 +110,8 @@ async fn check_history(dir: &Path) -> Result<()> {
     ensure!(
         lacked.is_empty(),
         "it lacks {lacked}, which its history has had; put back the volume or the span that has \
-         them, or replace the archive if that is lost"
+         them, or replace the archive if that is lost. If only its data directory was lost, see \
+         `forkwood adopt --gaps`"
     );
     Ok(())
 }

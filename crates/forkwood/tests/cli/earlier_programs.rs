@@ -12,7 +12,7 @@ fn the_chain_and_the_log_are_of_a_version_that_no_earlier_release_reads() {
     let data = shell.path("c/node-1/data");
     let segment = std::fs::read_dir(data.join("raft/log")).unwrap().next().unwrap().unwrap();
     for (path, magic) in [(data.join("chain"), b"FKWDCHAN"), (segment.path(), b"FWRAFLOG")] {
-        let read = Journal::read(&Disk::read_only(), &path, *magic, 1);
+        let read = Journal::read(&Disk::read_only(), &path, *magic, 2);
         assert_eq!(read.map(drop).unwrap_err().kind(), ErrorKind::Unsupported);
     }
 }

@@ -3,6 +3,7 @@
 use crate::last_copies::{until_archived, until_status};
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use crate::witnesses::witnessed_blocks;
+use forkwood_store::superblock::{Place, Superblock};
 use serde_json::json;
 use std::fs;
 
@@ -42,6 +43,7 @@ fn an_emptied_archive_is_not_believed_for_having_copied_its_first_block() {
     shell.sh("c", "cp -rL node-2/data/archive ../volume; cp -rL node-3/data/archive ../short");
     shell.sh("c", "rm -r node-[23]/history-of-*");
     shell.sh("c", "rm -r node-[23]/data*; mkdir node-3/data; mv ../short node-3/data/archive");
+    shell.ok("adopt --gaps --data c/node-3/data");
     shell.ok("cluster up --dir c");
     let with_gap = json!([{"first": 0, "last": 7}, {"first": 15, "last": 16}]);
     until_status(&shell, 2, "archived", with_gap);
@@ -209,6 +211,7 @@ fn with_two_spans() -> Shell {
     let shell = with_archives(1);
     shell.kill("c/node-2/pid");
     shell.sh("c/node-2", "cp -rL data/archive . && rm -r data && mkdir data && mv archive data/");
+    shell.ok("adopt --gaps --data c/node-2/data");
     shell.commit_blocks(CLUSTER, 9..=16);
     until_status(&shell, 1, "folded", json!(15));
     shell.ok("cluster up --dir c");
@@ -333,13 +336,17 @@ fn a_backup_leaves_out_only_the_damaged_part_of_a_history() {
 fn an_archives_oldest_witnesses_are_missed() {
     let shell = with_archives(1);
     eventually("it has noted the first", || {
-        shell.path("c/node-2/data/archive/first-order-1").exists()
+        let history = Superblock::of(&shell.path("c/node-2/data"), Place::History).unwrap();
+        history.unwrap().first_order.is_some_and(|it| it.0 == 1)
     });
     shell.kill("c/node-2/pid");
     shell.sh("c/node-2/data/archive/orders", "rm 1 2");
     shell.fails("verify --data c/node-2/data", &["witnesses of blocks 1 to 2"]);
     shell.ok("cluster up --dir c");
     until_status_says(&shell, "lacks the witnesses of blocks 1 to 2");
+    shell.kill("c/node-2/pid");
+    shell.ok("adopt --gaps --data c/node-2/data");
+    shell.ok("verify --data c/node-2/data");
 }
 
 #[test]

@@ -16,7 +16,10 @@ fn small_files(dir: &Path) -> Vec<PathBuf> {
     let has_unused_bytes = |file: &PathBuf| {
         file.extension().is_some_and(|it| it == "nodes") && !file.parent().unwrap().ends_with("top")
     };
-    all.filter(is_small).map(|it| it.into_path()).filter(|it| !has_unused_bytes(it)).collect()
+    // A server that was killed may have left one, which nothing reads.
+    let is_a_draft = |file: &PathBuf| file.extension().is_some_and(|it| it == "tmp");
+    let small = all.filter(is_small).map(|it| it.into_path());
+    small.filter(|it| !has_unused_bytes(it) && !is_a_draft(it)).collect()
 }
 
 /// The files must include those `named`.

@@ -129,10 +129,11 @@ impl Shell {
         assert!(done.unwrap().success(), "{steps}");
     }
 
-    /// Takes the step that `refusal` gives an operator who knows the volumes to be those of `data`.
+    /// Takes the step that `refusal` gives an operator who knows the volumes to be the right ones.
     #[track_caller]
-    pub fn vouch_for_volumes(&self, data: &str, refusal: &str) {
-        self.sh(data, refusal.split('`').find(|it| it.contains("touch ")).expect(refusal));
+    pub fn vouch_for_volumes(&self, refusal: &str) {
+        let step = refusal.split('`').find_map(|it| it.strip_prefix("forkwood adopt --volumes"));
+        self.ok(&format!("adopt --volumes {}", step.expect(refusal)));
     }
 
     /// Puts a stopped archive's history inside its data directory, where releases up to 0.4.0 had it.

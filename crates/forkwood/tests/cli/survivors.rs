@@ -186,7 +186,7 @@ pub fn kill_in_doubt(shell: &Shell, dir: &str) {
     shell.sh(".", &format!("mv c/node-1/data/raft {dir}/"));
     let segments = shell.path(dir).join("raft/log").read_dir().unwrap().flatten();
     let (newest, disk) = (segments.map(|it| it.path()).max().unwrap(), Disk::default());
-    let open = || Journal::open(&disk, &newest, *b"FWRAFLOG", 2).unwrap();
+    let open = || Journal::open(&disk, &newest, *b"FWRAFLOG", 3).unwrap();
     let mut records = open().1;
     records.truncate(records.iter().rposition(|record| record.len() > 1000).unwrap() + 1);
     std::fs::remove_file(&newest).unwrap();

@@ -4,13 +4,13 @@ use crate::directories::{assert_does_not_start, files, untie};
 use crate::support::{CLUSTER, Shell, eventually, give_up_roots_access};
 use forkwood_cluster::local::copy_tree;
 use forkwood_disk::Simulator;
+use forkwood_store::superblock::{Place, Server, Superblock};
 use forkwood_store::{Options, Store};
 use std::{fs, os::unix::fs::symlink};
 
 /// As release 0.2.0 left it.
 fn make_old(shell: &Shell, data: &str) {
     ["", "base", "layers"].iter().for_each(|place| untie(shell, &format!("{data}/{place}")));
-    shell.sh(data, "rm -f server-of-*");
 }
 
 fn forget_owner(shell: &Shell, volume: &str) {
@@ -28,7 +28,7 @@ fn with_volume_of(shell: &Shell, [data, other, volume]: [&str; 3], check: impl F
 fn at_its_first_start_after_the_upgrade_a_server_takes_no_volume_that_does_not_fit() {
     let (shell, data) = (Shell::with_cluster("--voters 1 --archives 1"), "c/node-2/data");
     shell.ok("cluster down --dir c");
-    // The base of the second is at block 0, like the server's, so only its tie tells them apart.
+    // The base of the second is at block 0, like the server's, so only its superblock tells them apart.
     shell.commit_blocks("--data old --history-blocks 2", 1..=6);
     shell.commit_blocks("--data new", 1..=3);
     let old = Store::open(&shell.path("old"), Options::default()).unwrap();
@@ -62,7 +62,7 @@ fn a_voter_that_is_damaged_at_the_upgrade_heals_once_its_operator_vouches_for_it
         make_old(&shell, data);
         shell.sh(data, &format!("rm -r {lost}"));
         assert_does_not_start(&shell, "c/node-3", "is another store's");
-        shell.vouch_for_volumes(data, &shell.read("c/node-3/log"));
+        shell.vouch_for_volumes(&shell.read("c/node-3/log"));
         shell.ok("cluster up --dir c");
     }
     shell.ok("cluster down --dir c");
@@ -71,13 +71,17 @@ fn a_voter_that_is_damaged_at_the_upgrade_heals_once_its_operator_vouches_for_it
 
 /// Nothing tells it from another store's of release 0.2.0, and the same goes for its own of then.
 #[test]
-fn a_server_takes_its_own_volume_that_has_no_ties_only_on_its_operators_word() {
+fn a_server_takes_its_own_volume_that_has_no_superblock_only_on_its_operators_word() {
     let shell = Shell::with_cluster("--voters 1");
     shell.commit_blocks(CLUSTER, 1..=2);
     shell.ok("cluster down --dir c");
     untie(&shell, "c/node-1/data/base");
-    assert_does_not_start(&shell, "c/node-1", "its base/ is another store's, or has lost its ties");
-    shell.vouch_for_volumes("c/node-1/data", &shell.read("c/node-1/log"));
+    assert_does_not_start(
+        &shell,
+        "c/node-1",
+        "its base/ is another store's, or has lost its superblock",
+    );
+    shell.vouch_for_volumes(&shell.read("c/node-1/log"));
     shell.ok("cluster up --dir c");
     assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["block"], 2);
 }
@@ -96,7 +100,7 @@ fn an_old_store_takes_a_linked_base_only_on_its_operators_word_though_the_roots_
 
     shell.sh("", "rm data/base && ln -s ../own data/base");
     let refusal = String::from_utf8(shell.output("run --data data", b"").stderr).unwrap();
-    shell.vouch_for_volumes("data", &refusal);
+    shell.vouch_for_volumes(&refusal);
     shell.commit_blocks("--data data", 5..=5);
     assert!(shell.ok("verify --data data").contains("up to block 3"));
 }
@@ -116,7 +120,8 @@ fn copy_of_an_unnoted_volume() -> (Shell, Store) {
 #[test]
 fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_open() {
     let (shell, _original) = copy_of_an_unnoted_volume();
-    shell.sh("volume", "rm -f store-id-used-by-*");
+    let at = (&*shell.path("data"), Place::Layers);
+    Superblock::update(&Default::default(), at, |it| it.user = None).unwrap();
     let before = files(&shell, "volume");
     shell.fails("run --data copy", &["is another store's, which has it open"]);
     assert!(files(&shell, "volume") == before);
@@ -134,7 +139,7 @@ fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_closed() {
     shell.sh("", "mv data hidden && mv copy data");
     shell.fails("run --data data", &["is another store's"]);
     shell.sh("", "cp -a hidden copy && rm -r hidden data");
-    shell.sh("", refusal.split('`').nth(1).unwrap());
+    shell.vouch_for_volumes(&refusal);
     shell.commit_blocks("--data copy", 6..=6);
     assert!(shell.ok("verify --data copy").contains("up to block 6"));
 }
@@ -194,10 +199,22 @@ fn a_copied_directory_and_its_original_do_not_take_each_others_volumes() {
     let shell = copied_directory("true");
     shell.ok("cluster up --dir c");
     shell.ok("cluster down --dir c");
-    // The second is how release 0.3.0 left a copy.
-    let both_ties = "for tie in store-id-* */store-id-*; do touch ../../node-2/data/$tie; done";
-    for left in ["true", both_ties] {
-        shell.sh("c/node-3/data", left);
+    let [second, third] = ["c/node-2/data", "c/node-3/data"]
+        .map(|data| Superblock::of_directory(&shell.path(data)).unwrap().server.unwrap());
+    // As release 0.3.0 left a copy, with the ties of both servers.
+    let mark = |server: Server, ties: &[Server]| {
+        let data = format!("c/node-{}/data", server.id);
+        make_old(&shell, &data);
+        shell.sh(&data, &format!("touch server-of-{server}"));
+        let tie =
+            |tie| format!("for it in . base layers; do touch $it/store-id-server-of-{tie}; done");
+        ties.iter().for_each(|it| shell.sh(&data, &tie(it)));
+    };
+    for is_old in [false, true] {
+        if is_old {
+            mark(second, &[second, third]);
+            mark(third, &[third]);
+        }
         for (id, other, volume) in
             [(2, 3, "base"), (2, 3, "layers"), (3, 2, "base"), (3, 2, "layers")]
         {
@@ -224,7 +241,7 @@ fn a_copied_directory_does_not_take_the_volume_that_its_link_still_leads_to() {
     copy_tree(&shell.path("c/volume"), &shell.path("second")).unwrap();
     fs::remove_file(shell.path("c/node-2/data/base")).unwrap();
     symlink(shell.path("second"), shell.path("c/node-2/data/base")).unwrap();
-    shell.vouch_for_volumes("c/node-2/data", &shell.read("c/node-2/log"));
+    shell.vouch_for_volumes(&shell.read("c/node-2/log"));
     shell.ok("cluster up --dir c");
 }
 

@@ -120,7 +120,7 @@ impl Rig {
     /// Waits until the server keeps no more layers than the window and its dropped blocks need.
     pub async fn garbage_is_collected(&self, id: ServerId) -> Result<()> {
         let is_layer =
-            |file: &PathBuf| !file.file_name().unwrap().as_bytes().starts_with(b"store-id");
+            |file: &PathBuf| !file.file_name().unwrap().as_bytes().starts_with(b"superblock");
         let dir = self.cluster.data_dir(id).join("layers");
         let collected = async || match files_under(&dir).into_iter().filter(is_layer).count() {
             count if (1..=4 * WINDOW as usize).contains(&count) => Ok(()),

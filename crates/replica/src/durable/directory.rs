@@ -1,16 +1,20 @@
 //! Whether a data directory is this server's to use, and so to replace when it must.
 
 use crate::{ReplicaConfig, Role, schema::position::Position};
-use forkwood_store::{Contents, HistoryPlace, Inspected, Store};
+use forkwood_store::superblock::{Place, Superblock};
+use forkwood_store::{Contents, HOW_TO_EMPTY, HistoryPlace, Inspected, Store, write_superblocks};
 use forkwood_trees::{Code, Result};
-
-/// An empty file that says that a voter has had no store here, so its first disk may be elsewhere.
-const BEGAN_EMPTY: &str = "began-empty";
 
 /// Refuses a directory that holds anything of a store, unless that is of this cluster. It comes
 /// before any change to the directory, which the caller has claimed. It blocks.
 pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
     let found = Inspected::of(&config.data_dir)?;
+    if found.superblock.has_diverged {
+        return Err(Code::PermissionDenied.because(format!(
+            "the chain of server {} has diverged from the voters'; {HOW_TO_EMPTY}",
+            config.id
+        )));
+    }
     found.check_is_finished()?;
     found.check_is_mounted()?;
     if config.store.archive {
@@ -40,14 +44,15 @@ pub fn mark_as_own(config: &ReplicaConfig) -> Result<()> {
     let (found, disk) = (Inspected::of(&config.data_dir)?, &config.store.disk);
     found.mark_as_server_of(disk, &config.cluster, config.id)?;
     if found.contents != Contents::Store && config.me()?.role == Role::Voter {
-        disk.write_atomic(&config.data_dir.join(BEGAN_EMPTY), &[])?;
+        update(config, |it| it.began_empty = true)?;
     }
+    write_superblocks(disk, &config.data_dir);
     Ok(())
 }
 
-/// Whether this voter's store may have been copied into a directory that had none.
-pub fn began_empty(config: &ReplicaConfig) -> bool {
-    config.data_dir.join(BEGAN_EMPTY).try_exists().unwrap_or(true)
+/// Changes what its data directory says of itself. It blocks.
+pub fn update(config: &ReplicaConfig, change: impl FnOnce(&mut Superblock)) -> Result<()> {
+    Superblock::update(&config.store.disk, (&config.data_dir, Place::Data), change).map(drop)
 }
 
 pub fn history_place(config: &ReplicaConfig) -> Result<HistoryPlace> {

@@ -1,7 +1,10 @@
 //! What a stopped server lacks of the old blocks that its cluster's log lists.
 
 use crate::schema::position::Position;
-use forkwood_store::{BlockSet, ENDED_HISTORY, Inspected, Stock, Store};
+use forkwood_store::{
+    BlockSet, Stock, Store,
+    superblock::{History, Superblock},
+};
 use forkwood_trees::Result;
 use std::path::Path;
 
@@ -15,7 +18,9 @@ pub struct MissingHistory {
 
 /// `store` is opened from `dir`. A backup misses nothing, since it has a record of its own.
 pub async fn missing_history(dir: &Path, store: &Store) -> Result<MissingHistory> {
-    let (id, stamp) = (Inspected::of(dir)?.server_id(), store.stamp());
+    let (Superblock { server, history, .. }, stamp) =
+        (Superblock::of_directory(dir)?, store.stamp());
+    let id = server.map(|it| it.id);
     let Some(id) = id.filter(|_| !stamp.is_empty()) else { return Ok(MissingHistory::default()) };
     let position = Position::from_stamp(&stamp)?;
     let window = BlockSet::since(store.chain().oldest.number);
@@ -24,7 +29,7 @@ pub async fn missing_history(dir: &Path, store: &Store) -> Result<MissingHistory
         store.canonical_among(stock).await.map(|it| it.blocks)
     };
     let mut own = BlockSet::default();
-    if position.archives.contains(&id) && !dir.join(ENDED_HISTORY).try_exists()? {
+    if position.archives.contains(&id) && history != History::Ended {
         let shown = store.inventory().await?;
         own = position.may_have(id, Some(&shown)).blocks.without(&shown.possible.blocks);
     }

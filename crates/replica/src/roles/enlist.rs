@@ -2,13 +2,12 @@
 
 use crate::schema::{consensus::Action, histories::Declared, position::Position};
 use crate::{
-    Member,
-    durable::{directory::began_empty, first_archives},
-    raft::Host,
-    roles::submit::submit,
-    state::node::blocking,
+    Member, durable::first_archives, raft::Host, roles::submit::submit, state::node::blocking,
 };
-use forkwood_store::{ENDED_HISTORY, Store};
+use forkwood_store::{
+    Store,
+    superblock::{History, Superblock},
+};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::{sync::Arc, time::Duration};
 
@@ -128,19 +127,16 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
     let is_archive = store.is_archive();
     let shown = if is_archive { store.inventory().await.ok() } else { None };
     store.expect_blocks(position.may_have(id, shown.as_ref()).blocks);
-    // A store that was copied onto an empty mount point cannot say that the history has gone.
-    let has_ended = || node.config.data_dir.join(ENDED_HISTORY).try_exists().unwrap_or(false);
     let is_listed = position.archives.contains(&id);
-    if position.is_unheard_voter(id) {
-        let is_archive = is_archive
-            || !has_ended()
-                && (is_listed
-                    || began_empty(&node.config)
-                    || has_followed(id, store).await.ok()?);
-        return Some(Action::SetArchive { id, is_archive });
-    }
-    if is_listed != is_archive {
-        return (is_archive || has_ended()).then_some(Action::SetArchive { id, is_archive });
+    if is_listed != is_archive || position.is_unheard_voter(id) {
+        // A store that was copied onto an empty mount point cannot say that the history has gone.
+        let dir = node.config.data_dir.clone();
+        let own = blocking(move || Superblock::of_directory(&dir)).await.flatten().ok()?;
+        let may_be_one = is_archive
+            || own.history != History::Ended
+                && (is_listed || own.began_empty || has_followed(id, store).await.ok()?);
+        let is_news = may_be_one != is_listed || position.is_unheard_voter(id);
+        return is_news.then_some(Action::SetArchive { id, is_archive: may_be_one });
     }
     // Until it can tell, the log goes on saying what it said.
     let (declared, intake) = (Declared::of(shown.as_ref()?)?, shown?.intake);

@@ -32,7 +32,6 @@ const LAST_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns its other role, if it has both. `unclaimed` is its config, without its directory's claim.
 pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<Holding>> {
-    agreement::check_not_diverged(&node)?;
     let config = node.config.clone();
     let had_a_state = blocking(move || {
         directory::check_is_own(&config)?;

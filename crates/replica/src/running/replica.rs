@@ -13,7 +13,7 @@ use crate::{
         lacked_history, mirror, revoke, submit,
     },
     running::{lifecycle, service::Roles},
-    schema::{consensus::Action, leaps, position::Position},
+    schema::consensus::Action,
     state::node::{Node, joined},
 };
 use forkwood_control::{Custody, Entry, Fate, Health, Map};
@@ -148,14 +148,6 @@ impl Replica {
     /// every handle and fork of the old one is dropped.
     pub fn watch_store(&self) -> watch::Receiver<Option<Store>> {
         self.node.applier.store.subscribe()
-    }
-
-    /// Whether a replica's store is of a cluster that was restored from another. Its numbers have then
-    /// leapt further than its own log made them.
-    pub fn was_restored(store: &Store) -> Result<bool> {
-        let series = store.chain().next_number.series();
-        let last = Position::from_stamp(&store.stamp())?.last;
-        Ok(series > last.map_or(0, |entry| leaps::series_of(entry.leader_id.term)))
     }
 
     /// The store, once it has everything that was acknowledged before this call.

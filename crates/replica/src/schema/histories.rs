@@ -33,9 +33,15 @@ struct Account {
     /// Those of its blocks that it did not show when it last spoke.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     hidden: BlockSet,
-    /// Its last, but with all that was ever written.
+    /// How far its store had folded then.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    intake: Option<Intake>,
+    folded: Option<BlockNumber>,
+    /// All that its spans have ever shown on their disk.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    written: BlockSet,
+    /// The other blocks that its stores have got past, and that no disk of its own says it skipped.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    passed: BlockSet,
 }
 
 impl Account {
@@ -43,16 +49,15 @@ impl Account {
         Self { stock, ..Self::default() }
     }
 
-    /// `now`, with all that has gone into the history, whether or not its spans still show that.
-    fn intake_after(&self, now: &Intake) -> Intake {
-        let Some(before) = &self.intake else { return now.clone() };
-        let mut written = before.written.with(&now.written);
-        // Only a new store leaves a true gap.
-        if before.store == now.store {
-            let folded = BlockSet::after(before.folded).without(&BlockSet::after(now.folded));
-            written = written.with(&folded.within(&self.stock.blocks).without(&self.hidden));
-        }
-        Intake { written, ..now.clone() }
+    /// With all that may have gone into the history, whether or not its spans still show that. A
+    /// store folds only what its history has, and an empty disk cannot say where the old one ended.
+    fn taking_in(mut self, now: &Intake) -> Self {
+        let since = BlockSet::after(self.folded.unwrap_or(now.folded));
+        let passed = since.without(&BlockSet::after(now.folded)).within(&self.stock.blocks);
+        self.written = self.written.with(&now.written);
+        self.passed = (self.passed.with(&passed.without(&self.hidden)))
+            .without(&now.skipped.with(&self.written));
+        Self { folded: Some(now.folded), ..self }
     }
 }
 
@@ -85,8 +90,9 @@ impl Histories {
         let Declared { history, tip, stock } = declared;
         let (mut all, future) = (self.other_than(*history), Stock::of(BlockSet::after(*tip)));
         let before = self.0.get(history).cloned().unwrap_or_default();
-        let (shown, intake) = (stock.with(&future), intake.map(|it| before.intake_after(it)));
-        let lost = intake.as_ref().map(|it| it.written.without(&shown.blocks)).unwrap_or_default();
+        let before = intake.into_iter().fold(before, Account::taking_in);
+        let shown = stock.with(&future);
+        let lost = before.written.with(&before.passed).without(&shown.blocks);
         let is_cut = |range: &RangeInclusive<BlockNumber>| {
             !shown.blocks.contains(*range.start())
                 || !lost.within(&BlockSet::from_iter([range.clone()])).is_empty()
@@ -98,7 +104,7 @@ impl Histories {
             other.stock = other.stock.without(&future);
             !other.stock.beyond(stock).is_empty()
         });
-        all.insert(*history, Account { stock: shown.with(&cut), hidden, intake });
+        all.insert(*history, Account { stock: shown.with(&cut), hidden, ..before });
         Self(all)
     }
 
@@ -194,34 +200,40 @@ mod tests {
         assert_eq!(emptied.after(&declared(2, &[(0, 70)]), None).0.len(), 1);
     }
 
-    /// After `store`, whose window is one block, has shown these ranges.
-    fn fed(known: &Histories, store: u64, ranges: &[(u64, u64)]) -> Histories {
+    const NONE: &[(u64, u64)] = &[];
+
+    /// After a store whose window is one block, and whose disk has `skipped` some, has shown `ranges`.
+    fn fed(known: &Histories, skipped: &[(u64, u64)], ranges: &[(u64, u64)]) -> Histories {
+        let skipped = skipped.iter().map(|it| BlockNumber(it.0)..=BlockNumber(it.1)).collect();
         let declared = declared(1, ranges);
         let folded = BlockNumber(declared.tip.0 - 1);
         let written = declared.stock.blocks.without(&BlockSet::after(folded));
-        known.after(&declared, Some(&Intake { store, folded, written }))
+        known.after(&declared, Some(&Intake { folded, written, skipped }))
     }
 
     #[test]
-    fn a_gap_is_believed_only_of_a_new_store_and_after_all_that_was_written() {
-        let (early, gap) = (fed(&Histories::default(), 1, &[(0, 20)]), [(0, 20), (57, 60)]);
-        assert!(has(&fed(&early, 1, &gap), 35));
-        let copied = fed(&early, 2, &gap);
-        assert!(!has(&fed(&copied, 2, &[(0, 20), (57, 70)]), 35));
+    fn a_gap_is_believed_only_of_the_disk_that_skipped_it_and_after_all_that_was_written() {
+        let (early, gap) = (fed(&Histories::default(), NONE, &[(0, 20)]), [(0, 20), (57, 60)]);
+        assert!(has(&fed(&early, NONE, &gap), 35));
+        let copied = fed(&early, &[(20, 58)], &gap);
+        let vouched_later = fed(&fed(&early, NONE, &gap), &[(20, 58)], &gap);
+        assert!(!has(&vouched_later, 35));
+        assert!(has(&fed(&early, &[(31, 57)], &gap), 25), "that store had folded up to 30");
+        assert!(!has(&fed(&copied, &[(20, 58)], &[(0, 20), (57, 70)]), 35));
 
-        let put_back = fed(&fed(&early, 1, &[(0, 40)]), 2, &gap);
-        let put_back = fed(&put_back, 2, &[(0, 20), (57, 70)]);
+        let put_back = fed(&fed(&early, NONE, &[(0, 40)]), &[(20, 58)], &gap);
+        let put_back = fed(&put_back, &[(20, 58)], &[(0, 20), (57, 70)]);
         assert!(has(&put_back, 35) && has(&put_back, 50));
         assert!(!put_back.present().blocks.contains(BlockNumber(35)));
-        assert!(!has(&fed(&put_back, 2, &[(0, 40), (57, 70)]), 50));
+        assert!(!has(&fed(&put_back, &[(20, 58)], &[(0, 40), (57, 70)]), 50));
     }
 
     #[test]
     fn a_rewind_loses_nothing_and_nor_does_a_store_that_is_behind() {
-        let known = fed(&Histories::default(), 1, &[(0, 40)]);
+        let known = fed(&Histories::default(), NONE, &[(0, 40)]);
         for tip in [39, 20] {
-            let gone_back = fed(&known, 1, &[(0, tip)]);
-            assert!(!has(&fed(&gone_back, 2, &[(0, 39), (57, 60)]), 50));
+            let gone_back = fed(&known, NONE, &[(0, tip)]);
+            assert!(!has(&fed(&gone_back, &[(20, 58)], &[(0, 39), (57, 60)]), 50));
         }
     }
 
@@ -231,7 +243,7 @@ mod tests {
             r#"{"1":{"blocks":[[3,18446744073709551615]],"orders":[[3,18446744073709551615]]}}"#;
         let known = Histories::default().after(&declared(1, &[(3, 9)]), None);
         assert_eq!(serde_json::from_str::<Histories>(stored).unwrap(), known);
-        let known = fed(&known, 7, &[(5, 9)]);
+        let known = fed(&known, NONE, &[(5, 9)]);
         let stored = serde_json::to_string(&known).unwrap();
         assert_eq!(serde_json::from_str::<Histories>(&stored).unwrap(), known);
     }

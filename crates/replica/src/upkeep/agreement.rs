@@ -4,7 +4,7 @@
 //! server that goes on would give other answers for the same block, and no client could tell.
 
 use crate::{
-    durable::applier::Digest,
+    durable::{applier::Digest, directory},
     peer::{Lane, Request},
     schema::consensus::Voters,
     state::{
@@ -13,8 +13,7 @@ use crate::{
     },
     upkeep::relay,
 };
-use forkwood_store::HOW_TO_EMPTY;
-use forkwood_trees::{Code, Error, Result, ServerId};
+use forkwood_trees::{Code, ServerId};
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use std::{sync::Arc, time::Duration};
@@ -23,10 +22,6 @@ const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long silent voters get to break a tie, before both sides of it stop.
 const MOST_TIED_ROUNDS: u32 = 5;
-/// An empty file in the data directory of a server that a majority of the voters contradicts.
-const DIVERGED: &str = "diverged";
-/// The same, as versions up to 0.3.0 named it for a server with entries that the voters dropped.
-const OVERRULED: &str = "overruled";
 
 #[derive(Debug, PartialEq)]
 pub enum Finding {
@@ -55,23 +50,11 @@ pub async fn stop(node: &Node, finding: Finding) {
     node.halt(error);
     let noted = blocking(move || {
         drop(store);
-        let marker = config.data_dir.join(DIVERGED);
-        is_outvoted.then(|| config.store.disk.write_atomic(&marker, &[]))
+        is_outvoted.then(|| directory::update(&config, |it| it.has_diverged = true))
     });
     if let Ok(Some(Err(error))) = noted.await {
         tracing::error!(%error, "after a restart, this server must find again that it diverged");
     }
-}
-
-pub fn check_not_diverged(node: &Node) -> Result<(), Error> {
-    let has = |marker| node.config.data_dir.join(marker).try_exists();
-    if !has(DIVERGED)? && !has(OVERRULED)? {
-        return Ok(());
-    }
-    Err(Code::PermissionDenied.because(format!(
-        "the chain of server {} has diverged from the voters'; {HOW_TO_EMPTY}",
-        node.me.id
-    )))
 }
 
 /// Returns the finding on which this server must stop.

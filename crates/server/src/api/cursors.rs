@@ -1,6 +1,5 @@
 //! Cursors as clients see them: a store's own, with a tag in its high bits that names the cluster.
 
-use forkwood_replica::Replica;
 use forkwood_store::Store;
 use forkwood_trees::{Code, EventCursor, EventsPage, Result};
 
@@ -25,18 +24,18 @@ impl ClusterTag {
         }
     }
 
-    /// Releases before 0.4.0 gave cursors no tag. Such a one is not a restored cluster's own.
+    /// Cursor 0 is every cluster's, since it follows no event.
     pub fn take_off(self, cursor: EventCursor, store: &Store) -> Result<EventCursor> {
         let own = EventCursor(cursor.0 ^ self.0 << Store::CURSOR_BITS);
         if store.knows_mark_of(own) {
             return Ok(own);
         }
-        if cursor.0 >> Store::CURSOR_BITS == 0 && !Replica::was_restored(store)? {
+        if cursor.0 == 0 {
             return Ok(cursor);
         }
         Err(Code::InvalidArgument.because(format!(
-            "cursor {} is another cluster's; if this one was restored from that, follow from the \
-             last block that you have",
+            "cursor {} is another cluster's; if this one was restored from that, or the cursor is \
+             from before release 0.4.0, follow from the last block that you have",
             cursor.0
         )))
     }

@@ -50,7 +50,7 @@ fn caller<T>(request: &Request<T>) -> &Caller {
 /// Without an attempt, a late copy of a request could not be told from a new request.
 fn attempt_of(bytes: &[u8]) -> Result<AttemptId> {
     if bytes.is_empty() {
-        let why = "the request needs an `attempt` of 16 random bytes; a client of 0.1.0 sends none";
+        let why = "the request needs an `attempt` of 16 random bytes";
         return Err(Code::InvalidArgument.because(why));
     }
     id_from_bytes(bytes).map(AttemptId)

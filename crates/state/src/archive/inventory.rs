@@ -1,67 +1,63 @@
-//! An archive's part of its store's inventory, and the name of its history.
+//! An archive's part of its store's inventory, and its superblock.
 
-use super::{ARCHIVE, Archive, number_in};
+use super::Archive;
 use crate::inventory::{BlockSet, HistoryId, Intake, Inventory};
+use crate::superblock::{Place, Superblock};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
 use std::path::Path;
 
-/// Begins the name of an empty file, which ends with the history's id.
-const ID: &str = "history-id-";
-/// The same for the oldest block that has had its order in the history. Older ones may be from before
-/// release 0.4.0, so a listing of the orders cannot show that the first have gone.
-const FIRST_ORDER: &str = "first-order-";
-
 impl Archive {
     /// A history that has no span yet gets a new id, so that it never passes for the one whose
     /// volume is not mounted.
-    pub(super) fn identify(&self) -> Result<HistoryId> {
-        let names = self.disk.list(&self.dir)?;
-        let mut files = names.iter().filter(|name| name.starts_with(ID));
-        if self.disk.is_read_only() || names.iter().any(|name| number_in(name).is_some()) {
-            let id = files.find_map(|name| u64::from_str_radix(&name[ID.len()..], 16).ok());
-            return Ok(id.map(HistoryId).unwrap_or_default());
+    pub(super) fn identify(disk: &Disk, data_dir: &Path) -> Result<HistoryId> {
+        if !disk.is_read_only() && !Self::exists(data_dir)? {
+            Superblock::new(Place::History).save_in(disk, &Place::History.within(data_dir))?;
         }
-        files.try_for_each(|name| self.disk.remove(&self.dir.join(name)))?;
-        let id = HistoryId(rand::random_range(1..u64::MAX));
-        self.disk.create(&self.dir.join(id_file(id)))?;
-        self.disk.sync_dir(&self.dir)?;
-        Ok(id)
+        Ok(HistoryId(Self::superblock(data_dir)?.disk))
     }
 
-    /// Gives the history in this data directory the id of one that is older than its cluster's log.
-    pub(crate) fn mark_as_first(disk: &Disk, data_dir: &Path) -> Result<()> {
-        let (dir, first) = (data_dir.join(ARCHIVE), id_file(HistoryId::default()));
-        for name in disk.list(&dir)?.iter().filter(|it| it.starts_with(ID) && **it != first) {
-            disk.rename(&dir.join(name), &dir.join(&first))?;
-        }
-        Ok(disk.sync_dir(&dir)?)
+    /// It is blank if the history is from before release 0.5.0.
+    pub fn superblock(data_dir: &Path) -> Result<Superblock> {
+        Ok(Superblock::of(data_dir, Place::History)?.unwrap_or_default())
     }
 
-    /// Whether the data directory has a history that was begun before release 0.5.0.
-    pub(crate) fn lacks_id(data_dir: &Path) -> Result<bool> {
-        let names = || Disk::read_only().list(&data_dir.join(ARCHIVE));
-        Ok(Self::exists(data_dir)? && !names()?.iter().any(|name| name.starts_with(ID)))
+    pub(crate) fn is_to_move(data_dir: &Path) -> Result<bool> {
+        let history = || Superblock::of(data_dir, Place::History);
+        Ok(Self::exists(data_dir)? && history()?.is_none_or(|it| it.is_to_move))
     }
 
-    /// The oldest block that is noted to have had its order in this data directory's history.
-    pub fn first_order(data_dir: &Path) -> Result<Option<BlockNumber>> {
-        first_order_in(&data_dir.join(ARCHIVE))
-    }
-
-    /// Notes that `block` has its order here, and returns [`Archive::first_order`].
+    /// Notes that `block` has its order here, and returns the oldest that ever had.
     pub fn note_order(&self, block: Option<BlockNumber>) -> Result<Option<BlockNumber>> {
-        let noted = first_order_in(&self.dir)?;
-        let Some(first) = block.filter(|it| noted.is_none_or(|noted| *it < noted)) else {
+        let data_dir = self.dir.parent().expect("it was joined to a directory");
+        let noted = Self::superblock(data_dir)?.first_order;
+        if block.is_none_or(|it| noted.is_some_and(|noted| noted <= it)) {
             return Ok(noted);
-        };
-        let path = |block| self.dir.join(format!("{FIRST_ORDER}{block}"));
-        match noted {
-            Some(noted) => self.disk.rename(&path(noted), &path(first))?,
-            None => drop(self.disk.without_reserves().create(&path(first))?),
         }
-        self.disk.sync_dir(&self.dir)?;
+        let disk = self.disk.without_reserves();
+        Superblock::update(&disk, (data_dir, Place::History), |it| it.first_order = block)?;
         Ok(block)
+    }
+
+    /// Comes before a store that has `folded` is replaced. No history has had the blocks from there
+    /// to the next store's, and only this directory can know that.
+    pub fn note_replacement(disk: &Disk, data_dir: &Path, folded: BlockNumber) -> Result<()> {
+        let skip = |it: &mut Superblock| it.skipped = it.skipped.with(&BlockSet::after(folded));
+        Superblock::update(disk, (data_dir, Place::Data), skip).map(drop)
+    }
+
+    /// Ends any replacement with the store that has `folded`, and returns all that was skipped. An
+    /// operator who has emptied the directory, but saved its layers, has shown where its store ended.
+    pub(super) fn end_replacement(&self, data_dir: &Path, folded: BlockNumber) -> Result<BlockSet> {
+        let noted = Superblock::of_directory(data_dir)?.skipped;
+        let saved = self.taken()?.into_iter().min().map(BlockSet::since).unwrap_or_default();
+        let skipped = noted.with(&saved).without(&BlockSet::after(folded));
+        if skipped != noted && !self.disk.is_read_only() {
+            let at = (data_dir, Place::Data);
+            let _a_full_disk_still_serves =
+                Superblock::update(&self.disk, at, |it| it.skipped = skipped.clone());
+        }
+        Ok(skipped)
     }
 
     pub fn id(&self) -> HistoryId {
@@ -83,16 +79,7 @@ impl Archive {
         let unopened = self.unopened().into_iter().map(|origin| origin..=tip);
         let written = BlockSet::from_iter(self.spans().iter().map(|span| span.blocks()));
         inventory.possible.blocks = written.with(&unopened.chain(self.ranges(tip)).collect());
-        inventory.intake = Intake { store: self.store, folded, written };
+        inventory.intake = Intake { folded, written, skipped: self.skipped.clone() };
         inventory.history = Some(self.id);
     }
-}
-
-fn id_file(HistoryId(id): HistoryId) -> String {
-    format!("{ID}{id:016x}")
-}
-
-fn first_order_in(history: &Path) -> Result<Option<BlockNumber>> {
-    let block_in = |name: &String| name.strip_prefix(FIRST_ORDER)?.parse().ok().map(BlockNumber);
-    Ok(Disk::read_only().list(history)?.iter().filter_map(block_in).min())
 }

@@ -47,7 +47,7 @@ use std::sync::{Arc, Weak};
 
 /// The archive's name in the data directory. It has a directory for each span, named by the span's
 /// origin.
-pub(crate) const ARCHIVE: &str = "archive";
+pub(crate) const ARCHIVE: &str = crate::superblock::Place::History.name();
 
 /// A store's spans. Any thread may read and append. Only one at a time adds, indexes or replaces
 /// spans.
@@ -55,6 +55,8 @@ pub struct Archive {
     pub disk: Disk,
     dir: PathBuf,
     id: HistoryId,
+    /// See [`Intake::skipped`](crate::inventory::Intake).
+    skipped: BlockSet,
     /// Names the store. One that is made anew, as by a copy or a restore, has another name.
     store: u64,
     /// The spans that start with a canonical block, by origin.
@@ -104,6 +106,7 @@ impl Archive {
             disk: disk.clone(),
             dir: data_dir.join(ARCHIVE),
             id: HistoryId::default(),
+            skipped: BlockSet::default(),
             store: state.base.name(),
             held: ArcSwap::default(),
             awaited: Mutex::default(),
@@ -119,7 +122,8 @@ impl Archive {
             disk.remove_all(&archive.dir.join(frozen::UNFINISHED))?;
             archive.install_all_renewed()?;
         }
-        archive.id = archive.identify()?;
+        archive.id = Self::identify(disk, data_dir)?;
+        archive.skipped = archive.end_replacement(data_dir, state.base.folded())?;
         let spans = archive.open_spans(state)?;
         let mut strangers = archive.admit(spans, state.chain)?;
         for origin in archive.unopened() {

@@ -54,8 +54,12 @@ impl Archive {
 
     /// The newest of the layers that were taken.
     pub fn newest_taken(&self) -> Result<Option<BlockNumber>> {
+        Ok(self.taken()?.into_iter().max())
+    }
+
+    pub(super) fn taken(&self) -> Result<Vec<BlockNumber>> {
         let [own, kept] = self.windows().map(|window| blocks_in(&self.disk, &window));
-        Ok(own?.into_iter().chain(kept?).max())
+        Ok([own?, kept?].concat())
     }
 
     /// The block's layer, if it was taken and is sound. It blocks.

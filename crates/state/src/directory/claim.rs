@@ -1,10 +1,9 @@
 //! The lock on a directory, and the marker of work that is begun there.
 
 use super::volumes::{Volumes, not_written_here};
-use super::{
-    CHAIN, CHAIN_DRAFT, EXTENTS, Inspected, OTHER_NAMES, RAFT, VOLUMES, Work, entries, last_user,
-};
+use super::{CHAIN, CHAIN_DRAFT, EXTENTS, Inspected, OTHER_NAMES, RAFT, VOLUMES, Work, entries};
 use crate::archive::ARCHIVE;
+use crate::superblock::{Place, Superblock};
 use forkwood_disk::{Anchor, Disk, Fence, Scratch, is_dir};
 use forkwood_trees::{Code, Error, Result};
 use std::path::{Path, PathBuf};
@@ -22,7 +21,7 @@ pub struct Claim {
     /// It stops changing the directory if a volume is mounted over that.
     #[doc(hidden)]
     pub disk: Disk,
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
     anchor: Arc<Anchor>,
     /// Whether a store is open, or being made or changed, under this claim.
     is_lent: AtomicBool,
@@ -38,7 +37,8 @@ impl Drop for Claim {
 
 impl Claim {
     /// Locks a directory that exists.
-    pub(crate) fn new(dir: &Path, disk: &Disk) -> Result<Arc<Self>> {
+    #[doc(hidden)]
+    pub fn new(dir: &Path, disk: &Disk) -> Result<Arc<Self>> {
         let unreadable = |error| Code::Storage.because(format!("{}: {error}", dir.display()));
         let inner = [&VOLUMES[..], &[RAFT]].concat();
         let anchor = Arc::new(Anchor::open(dir, &inner).map_err(unreadable)?);
@@ -128,7 +128,7 @@ impl Claim {
     /// [`Claim::clear`], for work that began beside the extents of a holder that has run. It also
     /// ends that server's hold on the directory.
     pub fn clear_around_extents(&self) -> Result<()> {
-        self.inspect()?.remove_server_markers(&self.disk, None)?;
+        Superblock::update(&self.disk, (&self.dir, Place::Data), |it| it.server = None)?;
         self.clear_but(Some(EXTENTS))
     }
 
@@ -213,13 +213,9 @@ impl DirectoryLock {
         let found = lock.inspect()?;
         found.check_has_store()?;
         if !disk.is_read_only() {
-            let passes = !found.is_a_servers() && last_user::check(dir)?;
-            lock.anchor
-                .take_inner()
-                .map_err(|why| Code::InvalidArgument.because(why.to_string()))?;
-            if passes {
-                last_user::note(&lock.disk, dir)?;
-            }
+            let refusal = |why: std::io::Error| Code::InvalidArgument.because(why.to_string());
+            let take = || lock.anchor.take_inner().map_err(refusal);
+            if found.is_a_servers() { take() } else { Volumes::of(dir)?.take(&lock.disk, take) }?;
         }
         Ok((lock, found))
     }

@@ -1,8 +1,8 @@
 //! An archive's history lies beside its data directory, so that emptying that does not lose it.
 
-use super::inspect::server_name;
-use super::{DRAFT, HAS_HISTORY, NEW_HISTORY, entries};
-use crate::archive::{ARCHIVE, Archive};
+use super::{DRAFT, entries};
+use crate::archive::ARCHIVE;
+use crate::superblock::{History, Place, Server, Superblock};
 use forkwood_disk::{Disk, is_attached, is_link};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
@@ -11,18 +11,18 @@ use std::path::{Path, PathBuf};
 /// Where one server keeps its history, unless its data directory has an `archive` already. All its
 /// calls block.
 pub struct HistoryPlace {
-    data_dir: PathBuf,
+    pub(crate) data_dir: PathBuf,
     /// `archive` in the data directory.
-    link: PathBuf,
+    pub(crate) link: PathBuf,
     /// It is relative, so that both may be mounted or copied elsewhere together.
     target: PathBuf,
-    path: PathBuf,
+    pub(crate) path: PathBuf,
 }
 
 impl HistoryPlace {
     /// The name has the cluster and the server, so that nobody takes another's history.
     pub fn of(data_dir: &Path, cluster: &str, id: ServerId) -> Result<Self> {
-        let name = format!("history-of-{}", server_name(cluster, id));
+        let name = format!("history-of-{}", Server::new(cluster, id));
         Ok(Self {
             data_dir: data_dir.into(),
             link: data_dir.join(ARCHIVE),
@@ -40,9 +40,9 @@ impl HistoryPlace {
             if self.is_on_another_volume()? {
                 return Err(self.refusal("that is on another volume"));
             }
-            disk.remove_all(&self.data_dir.join(HAS_HISTORY))?;
-            disk.create(&self.data_dir.join(NEW_HISTORY))?;
-            disk.sync_dir(&self.data_dir)?;
+            Superblock::update(disk, (&self.data_dir, Place::Data), |it| {
+                it.history = History::New
+            })?;
         }
         disk.create_dir(&self.path).map_err(|error| match error.kind() {
             PermissionDenied | ReadOnlyFilesystem => self.refusal("it may not write there"),
@@ -53,51 +53,17 @@ impl HistoryPlace {
     }
 
     /// Its renaming tells the disk that these files are its own, and not a late mount's.
-    fn draft_link(&self, disk: &Disk) -> Result<PathBuf> {
+    pub(crate) fn draft_link(&self, disk: &Disk) -> Result<PathBuf> {
         let draft = self.data_dir.join(format!("{DRAFT}{ARCHIVE}"));
         disk.remove_all(&draft)?;
         disk.link(&self.target, &draft)?;
         Ok(draft)
     }
 
-    /// Moves a history here that a release up to 0.4.0 has begun inside the data directory. One that
-    /// cannot be moved stays. After a crash, [`HistoryPlace::link`] finishes the move.
-    pub fn take_over_from_old_release(&self, disk: &Disk) -> Result<()> {
-        if disk.is_simulated() || is_attached(&self.link) || !Archive::lacks_id(&self.data_dir)? {
-            return Ok(());
-        }
-        let move_out = || {
-            if is_link(&self.path)? || self.path.try_exists()? {
-                return Err(self.refusal("something else is there"));
-            }
-            if entries(&self.link)?.iter().any(|name| is_attached(&self.link.join(name))) {
-                return Err(self.refusal("this one has links or mounts in it"));
-            }
-            self.check_may_take_over()?;
-            // First, since a full disk may refuse it.
-            let draft = self.draft_link(disk)?;
-            let moved = disk.rename(&self.link, &self.path);
-            moved.inspect_err(|_| drop(disk.remove(&draft)))?;
-            Ok(draft)
-        };
-        match move_out() {
-            Ok(draft) => {
-                disk.create_dir(&self.path)?;
-                disk.rename(&draft, &self.link)?;
-                disk.sync_dir(&self.data_dir)?;
-                let path = self.path.display();
-                tracing::warn!("the history is now in {path}; copy it with the data directory");
-            }
-            Err(error) => {
-                tracing::warn!(%error, "the history stays in the data directory, and goes with it")
-            }
-        }
-        Ok(())
-    }
-
     /// Marks the history as the one that its server is founded with, which the other founders expect.
     pub fn mark_as_first(&self, disk: &Disk) -> Result<()> {
-        Archive::mark_as_first(disk, &self.data_dir)
+        let mark = |it: &mut Superblock| (it.disk, it.is_to_move) = (0, false);
+        Superblock::update(disk, (&self.data_dir, Place::History), mark).map(drop)
     }
 
     /// Whether this server has had a history here, which nobody has deleted.
@@ -133,7 +99,7 @@ impl HistoryPlace {
     /// unless it has just made that. A volume that came late would hide all that was archived.
     pub fn check_awaits_no_volume(&self) -> Result<()> {
         let target = is_link(&self.link)?.then(|| self.link.canonicalize()).transpose()?;
-        let is_new = self.data_dir.join(NEW_HISTORY).try_exists()?;
+        let is_new = Superblock::of_directory(&self.data_dir)?.history == History::New;
         let Some(target) = target.filter(|it| !is_new || *it != self.path) else { return Ok(()) };
         if is_attached(&target) || !Disk::read_only().list(&target)?.is_empty() {
             return Ok(());
@@ -150,7 +116,7 @@ impl HistoryPlace {
         Ok(is_attached(&self.data_dir.canonicalize()?))
     }
 
-    fn refusal(&self, why: &str) -> Error {
+    pub(crate) fn refusal(&self, why: &str) -> Error {
         Code::InvalidArgument.because(format!(
             "an archive keeps its history beside its data directory, in {}, but {why}. Make \
              `data_dir` a directory inside one that this user owns on the data's volume, or make {} \

@@ -3,16 +3,17 @@
 use super::strangers::are_a_strangers;
 use super::volumes::{TIED, Volumes};
 use super::{
-    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, ENDED_HISTORY, EXTENTS, HAS_HISTORY,
-    HOW_TO_EMPTY, INCOMING, NEW_HISTORY, OTHER_NAMES, PROGRESS, RAFT, RAFT_LOG, SERVER_MARKER,
-    VOLUMES, check_leads_somewhere, entries,
+    BASE, CHAIN, CHAIN_DRAFT, CHAIN_INDEX, CHECKED, EXTENTS, HOW_TO_EMPTY, INCOMING, OTHER_NAMES,
+    PROGRESS, RAFT, RAFT_LOG, VOLUMES, check_leads_somewhere, entries,
 };
 use crate::archive::{ARCHIVE, Archive};
 use crate::base::{PartId, manifest};
 use crate::layer::files::LAYERS;
-use crate::names::{ORDERS, is_tie, share_named};
+use crate::names::{ORDERS, share_named};
+use crate::superblock::{History, Place, SLOTS, Server, Superblock};
 use forkwood_disk::{Disk, is_attached, is_dir, is_file};
 use forkwood_trees::{Code, Error, Result, ServerId};
+use itertools::Itertools;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -75,6 +76,8 @@ pub struct Inspected {
     pub contents: Contents,
     /// The command that has begun to fill it, and from which source.
     pub unfinished: Option<(Work, String)>,
+    /// What it says of itself. That is blank if it has none.
+    pub superblock: Superblock,
     dir: PathBuf,
     names: Vec<String>,
     empty_volumes: Vec<&'static str>,
@@ -83,29 +86,34 @@ pub struct Inspected {
 impl Inspected {
     /// It fails if the directory or one of its volumes cannot be read.
     pub fn of(dir: &Path) -> Result<Self> {
-        let mut names = entries(dir)?;
+        let (mut names, superblock) = (entries(dir)?, Superblock::of_directory(dir)?);
         let (mut empty_volumes, mut remains) = (Vec::new(), Vec::new());
         for volume in VOLUMES.into_iter().filter(|volume| names.iter().any(|it| it == volume)) {
-            let is_empty = entries(&dir.join(volume))?.iter().all(|name| is_tie(name));
+            let is_empty =
+                entries(&dir.join(volume))?.iter().all(|name| Superblock::has_name(name));
             if is_empty { &mut empty_volumes } else { &mut remains }.push(volume);
         }
         let is_half_written = |name: &String| {
             Work::ALL.iter().any(|work| name.strip_suffix(".tmp") == Some(&work.marker()))
         };
         names.retain(|name| {
-            !empty_volumes.contains(&name.as_str()) && !is_half_written(name) && !is_tie(name)
+            !empty_volumes.contains(&name.as_str())
+                && !is_half_written(name)
+                && !Superblock::has_name(name)
         });
         let has = |name: &str| names.iter().any(|it| it == name);
         remains.extend(OTHER_NAMES.into_iter().chain([RAFT]).filter(|name| has(name)));
         remains.iter().try_for_each(|name| check_leads_somewhere(&dir.join(name)))?;
+        remains.extend((superblock.history == History::Kept).then_some(SLOTS[0]));
         let contents = match () {
             () if has(CHAIN) => Contents::Store,
             () if has(CHAIN_DRAFT) => Contents::CutCreation,
             () if !remains.is_empty() => Contents::Remains(remains),
-            () if names.is_empty() => Contents::Empty,
+            () if names.is_empty() && superblock.server.is_none() => Contents::Empty,
             () => Contents::OtherFiles,
         };
-        let mut found = Self { contents, unfinished: None, dir: dir.into(), names, empty_volumes };
+        let mut found =
+            Self { contents, unfinished: None, superblock, dir: dir.into(), names, empty_volumes };
         found.unfinished = found.read_marker()?;
         Ok(found)
     }
@@ -131,7 +139,7 @@ impl Inspected {
 
     /// Whether a server was founded here, or has kept a state here.
     pub fn is_a_servers(&self) -> bool {
-        self.is_a_voters() || self.server_marker().is_some()
+        self.is_a_voters() || self.superblock.server.is_some()
     }
 
     /// Whether a voter was founded here, or has run here.
@@ -145,10 +153,11 @@ impl Inspected {
         Ok(self.dir.join(CHAIN).metadata()?.uid())
     }
 
-    /// The user whom its store belongs to, or else the one whose server has begun to make one.
-    pub fn servers_user(&self) -> Option<u32> {
-        let name = if self.has(CHAIN) { CHAIN } else { self.server_marker()? };
-        Some(self.dir.join(name).metadata().ok()?.uid())
+    /// The user whom the store in `dir` belongs to, or else the one who has begun to make one.
+    pub fn servers_user(dir: &Path) -> Result<Option<u32>> {
+        let is_own = |name: &String| name == CHAIN || Superblock::has_name(name);
+        let first = entries(dir)?.into_iter().find(is_own);
+        Ok(first.map(|name| dir.join(name).symlink_metadata()).transpose()?.map(|it| it.uid()))
     }
 
     /// Whether it has a store or what is left of one, beside a first copy that is being made.
@@ -158,7 +167,7 @@ impl Inspected {
             Contents::Empty | Contents::OtherFiles => false,
             Contents::Remains(names) if names.iter().all(is_made_by_a_copy) => {
                 let names = [entries(&self.dir.join(BASE))?, entries(&self.dir.join(LAYERS))?];
-                names.concat().iter().any(|name| name != INCOMING && !is_tie(name))
+                names.concat().iter().any(|name| name != INCOMING && !Superblock::has_name(name))
             }
             _ => true,
         })
@@ -181,13 +190,14 @@ impl Inspected {
     /// A copy makes its directories before it saves any progress, also each time that it starts anew.
     fn has_only_a_copys_places(&self) -> bool {
         let has_only = |place: &str, own: &[&str]| {
-            let is_own =
-                |name: &String| is_tie(name) || own.contains(&name.trim_end_matches(".tmp"));
+            let is_own = |name: &String| {
+                Superblock::has_name(name) || own.contains(&name.trim_end_matches(".tmp"))
+            };
             entries(&self.dir.join(place)).is_ok_and(|names| names.iter().all(is_own))
         };
         self.has(INCOMING)
             && has_only(INCOMING, &[PROGRESS, CHAIN, CHAIN_INDEX])
-            && TIED.iter().all(|volume| has_only(volume, &[INCOMING]))
+            && TIED.iter().all(|volume| has_only(volume.name(), &[INCOMING]))
     }
 
     /// Refuses what a command has yet to finish.
@@ -234,7 +244,7 @@ impl Inspected {
     /// An empty mount point must not pass for lost data, which would be replaced, nor a stranger's
     /// volume for the store's.
     pub fn check_is_mounted(&self) -> Result<()> {
-        // One that has only its tie is mounted, and has lost its files.
+        // One that has only its superblock is mounted, and has lost its files.
         let is_bare =
             self.empty_volumes.contains(&BASE) && entries(&self.dir.join(BASE))?.is_empty();
         if self.contents == Contents::Store && is_bare {
@@ -261,10 +271,11 @@ impl Inspected {
 
     /// Refuses a directory that has had a history, and has none.
     pub fn check_keeps_history(&self) -> Result<()> {
-        if self.has(HAS_HISTORY) && !Archive::exists(&self.dir)? {
+        if self.superblock.history == History::Kept && !Archive::exists(&self.dir)? {
             return Err(self.refusal(&format!(
                 "has had a history, but {ARCHIVE}/ has none. Mount that volume; to go on without \
-                 the history, delete the file `{HAS_HISTORY}`"
+                 the history, run `forkwood adopt --no-history --data {}`",
+                self.dir.display()
             )));
         }
         Ok(())
@@ -277,7 +288,7 @@ impl Inspected {
         // Such a copy was made in place. Only a link or a mount can be another store's, and a base
         // without a top is of no use to any.
         let top = self.dir.join(BASE).join(PartId::TOP.to_string()).join(manifest::FILE_NAME);
-        let has_no_volumes = || TIED.iter().all(|name| !is_attached(&self.dir.join(name)));
+        let has_no_volumes = || TIED.iter().all(|it| !is_attached(&it.within(&self.dir)));
         if self.has_a_cut_copy_of_format_1()?
             && (has_no_volumes()
                 || !top.try_exists()? && entries(&self.dir.join(LAYERS))?.is_empty())
@@ -289,8 +300,8 @@ impl Inspected {
     }
 
     fn check_is_a_servers_of(&self, cluster: &str) -> Result<()> {
-        if self.server_marker().is_some() {
-            return match self.names.iter().any(|it| it.starts_with(&server_marker(cluster))) {
+        if let Some(server) = self.superblock.server {
+            return match server == Server::new(cluster, server.id) {
                 true => Ok(()),
                 false => Err(self.refusal(&format!("belongs to another cluster than `{cluster}`"))),
             };
@@ -299,7 +310,7 @@ impl Inspected {
         let has_log = is_dir(&self.dir.join(RAFT).join(RAFT_LOG))?;
         let may_stay = |name: &str| {
             [ARCHIVE, EXTENTS, RAFT].contains(&name)
-                || ([HAS_HISTORY, ORDERS].contains(&name) && self.has(ARCHIVE))
+                || ([SLOTS[0], ORDERS].contains(&name) && self.has(ARCHIVE))
         };
         match &self.contents {
             _ if has_log || self.has_a_cut_copy()? => Ok(()),
@@ -329,76 +340,38 @@ impl Inspected {
 
     /// Records that this server keeps its state here, and no other any more.
     pub fn mark_as_server_of(&self, disk: &Disk, cluster: &str, id: ServerId) -> Result<()> {
-        let own = format!("{SERVER_MARKER}{}", server_name(cluster, id));
-        if !self.has(&own) {
-            Volumes::of(&self.dir)?.check_may_pass_to(&own)?;
-            disk.create(&self.dir.join(&own))?;
-            disk.sync_dir(&self.dir)?;
+        match Server::new(cluster, id) {
+            server if self.superblock.server == Some(server) => Ok(()),
+            server => Volumes::of(&self.dir)?.pass_to(disk, server),
         }
-        self.remove_server_markers(disk, Some(&own))
-    }
-
-    pub(super) fn remove_server_markers(&self, disk: &Disk, but: Option<&String>) -> Result<()> {
-        for other in
-            self.names.iter().filter(|it| it.starts_with(SERVER_MARKER) && Some(*it) != but)
-        {
-            disk.remove(&self.dir.join(other))?;
-            disk.sync_dir(&self.dir)?;
-        }
-        Ok(())
     }
 
     /// Records whether the store has a history, for [`Inspected::check_is_mounted`].
     #[doc(hidden)]
     pub fn mark_history(&self, disk: &Disk, has_history: bool) -> Result<()> {
-        let marker = self.dir.join(HAS_HISTORY);
-        if disk.is_read_only() || has_history == marker.try_exists()? {
+        let was_kept = Superblock::of_directory(&self.dir)?.history == History::Kept;
+        if disk.is_read_only() || has_history == was_kept {
             return Ok(());
         }
-        if has_history {
-            disk.remove_all(&self.dir.join(NEW_HISTORY))?;
-            disk.remove_all(&self.dir.join(ENDED_HISTORY))?;
-            disk.create(&marker)?;
-        } else {
-            disk.rename(&marker, &self.dir.join(ENDED_HISTORY))?;
-        }
-        Ok(disk.sync_dir(&self.dir)?)
+        let history = if has_history { History::Kept } else { History::Ended };
+        Superblock::update(disk, (&self.dir, Place::Data), |it| it.history = history).map(drop)
     }
 
     fn has(&self, name: &str) -> bool {
         self.names.iter().any(|it| it == name)
     }
 
-    /// The server that keeps its state here. Those of 0.2.0 and earlier left no word of it.
-    pub fn server_id(&self) -> Option<ServerId> {
-        self.server_marker()?.rsplit('-').next()?.parse().ok().map(ServerId)
-    }
-
-    fn server_marker(&self) -> Option<&String> {
-        self.names.iter().find(|name| name.starts_with(SERVER_MARKER))
-    }
-
     fn refusal_of_remains(&self, names: &[&str]) -> Error {
         self.refusal(&format!(
-            "holds no store, and is not empty: it has no file `{CHAIN}`, but files in {}/",
-            names.join("/, ")
+            "holds no store, and is not empty: it has no file `{CHAIN}`, but {}",
+            names
+                .iter()
+                .map(|it| if *it == SLOTS[0] { it.to_string() } else { format!("{it}/") })
+                .join(", ")
         ))
     }
 
     fn refusal(&self, why: &str) -> Error {
         Code::InvalidArgument.because(format!("{} {why}", self.dir.display()))
     }
-}
-
-/// The cluster is in the name, so that the file has no content that could be damaged.
-fn server_marker(cluster: &str) -> String {
-    format!("{SERVER_MARKER}{}", cluster_tag(cluster))
-}
-
-pub(super) fn server_name(cluster: &str, id: ServerId) -> String {
-    format!("{}-{id}", cluster_tag(cluster))
-}
-
-fn cluster_tag(cluster: &str) -> String {
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()))
 }

@@ -3,10 +3,10 @@
 //! Whoever uses a directory locks it, and then [inspects](Inspected) it. Neither a missing file nor
 //! an error is ever leave to create or to delete.
 
+mod adopt;
 mod claim;
 mod history_place;
 mod inspect;
-mod last_user;
 mod strangers;
 mod volumes;
 
@@ -18,12 +18,13 @@ pub use volumes::Volumes;
 
 use crate::layer::files::LAYERS;
 use crate::names::ORDERS;
+use crate::superblock::Place;
 use forkwood_disk::{Disk, LOST_AND_FOUND};
 use forkwood_trees::{Code, Result};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-pub const BASE: &str = "base";
+pub const BASE: &str = Place::Base.name();
 pub const CHAIN: &str = "chain";
 /// The chain file's name until the store is complete. A creation makes it before all else.
 pub const CHAIN_DRAFT: &str = "chain.new";
@@ -43,21 +44,13 @@ pub const RAFT_LOG: &str = "log";
 pub const HOW_TO_EMPTY: &str = "empty its data directory; on an archive, first run `mkdir -p \
     layers/window && cp -R layers/window archive/ && mv layers/[0-9]* archive/window/` there as the \
     server's user, and delete all but any archive/ and orders/";
-/// An empty file that says that `archive/` has a history, and so is not mounted if it is empty.
-const HAS_HISTORY: &str = "has-history";
-/// An empty file that says that the server has made its history's directory, and is yet to fill it.
-const NEW_HISTORY: &str = "new-history";
-/// An empty file that says that the store has outlived its history, which its operator has deleted.
-pub const ENDED_HISTORY: &str = "ended-history";
-/// Begins the name of an empty file in a server's directory. The rest stands for its cluster and id.
-const SERVER_MARKER: &str = "server-of-";
-/// Begins the name of a volume, a link or a tie that is being made.
+/// Begins the name of a volume or a link that is being made.
 const DRAFT: &str = "unfinished-";
 /// These may be links or mount points.
 const VOLUMES: [&str; 3] = [BASE, LAYERS, crate::archive::ARCHIVE];
 /// With the volumes and the chain file, all that a store replaces or deletes in its directory. None
 /// is made where one of them exists.
-const OTHER_NAMES: [&str; 5] = [CHAIN_INDEX, EXTENTS, INCOMING, HAS_HISTORY, ORDERS];
+const OTHER_NAMES: [&str; 4] = [CHAIN_INDEX, EXTENTS, INCOMING, ORDERS];
 
 /// Where a store's three kinds of files are.
 pub struct Paths {

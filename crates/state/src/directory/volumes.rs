@@ -1,173 +1,182 @@
-//! Ties `base/` and `layers/` to their directory, since either may be mounted or unmounted at any
-//! time. All three have an empty file of one name, from before anything else is written.
-//!
-//! The name is random, and a server adds one that stands for its cluster and its id: it must heal from
-//! any older disk of its own, also one from before its last emptying. Each tie has a spare, so that
-//! one lost file does not make a volume a stranger's.
+//! Whether `base/` and `layers/` are their directory's, since either may be mounted or unmounted at
+//! any time. Each has its superblock from before anything else is written there.
 
-use super::{BASE, DRAFT, INCOMING, SERVER_MARKER, entries, last_user};
+use super::{DRAFT, INCOMING, entries};
+use crate::archive::Archive;
 use crate::base::{PartId, holdings::HOLDS, index::KEYS};
-use crate::layer::files::LAYERS;
-use crate::names::{TIE, is_among_layers, is_tie};
-use forkwood_disk::{Disk, is_attached, may_exist};
+use crate::names::is_among_layers;
+use crate::superblock::{Place, Server, Superblock};
+use forkwood_disk::{Disk, is_attached, last_owner, may_exist};
 use forkwood_trees::{Code, Error, Result};
-use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::{os::unix::fs::MetadataExt, time::UNIX_EPOCH};
 
-pub(super) const TIED: [&str; 2] = [BASE, LAYERS];
-const SPARE: &str = "-spare";
+pub(super) const TIED: [Place; 2] = [Place::Base, Place::Layers];
 
 /// A directory's `base/` and `layers/`, as they were found.
 pub struct Volumes {
     dir: PathBuf,
-    /// None if an earlier release made the directory.
-    ties: Vec<String>,
-    /// The tie that it should have, if it is a server's or has begun to [adopt](Volumes::adopt).
-    due_tie: Option<String>,
+    own: Superblock,
     volumes: Vec<Volume>,
 }
 
 struct Volume {
-    name: &'static str,
+    place: Place,
     path: PathBuf,
-    ties: Vec<String>,
+    found: Option<Superblock>,
     files: Vec<String>,
 }
 
 impl Volumes {
     pub fn of(dir: &Path) -> Result<Self> {
-        let volume = |name| {
-            let path = dir.join(name);
-            let (ties, files) = entries(&path)?.into_iter().partition(|it| is_tie(it));
-            Ok(Volume { name, path, ties, files })
+        let volume = |place: Place| {
+            let path = place.within(dir);
+            let files =
+                entries(&path)?.into_iter().filter(|it| !Superblock::has_name(it)).collect();
+            Ok(Volume { place, path, found: Superblock::of(dir, place)?, files })
         };
         let volumes = TIED.into_iter().map(volume).collect::<Result<_>>()?;
-        let (ties, files): (_, Vec<_>) = entries(dir)?.into_iter().partition(|it| is_tie(it));
-        let server = files.iter().find_map(|name| name.strip_prefix(SERVER_MARKER));
-        let servers_tie = server.map(|server| format!("{TIE}{SERVER_MARKER}{server}"));
-        let drafts = files.iter().filter_map(|name| name.strip_prefix(DRAFT));
-        let due_tie = servers_tie.or_else(|| drafts.map(String::from).find(|name| is_tie(name)));
-        Ok(Self { dir: dir.into(), ties, due_tie, volumes })
+        Ok(Self { dir: dir.into(), own: Superblock::of_directory(dir)?, volumes })
     }
 
-    /// Servers that were founded on copies of one store share its random tie, so theirs decide.
+    /// Between a server's directory and a server's volume the server decides. It must heal from any
+    /// older disk of its own, and founders' disks may be copies of one.
     fn is_tied(&self, volume: &Volume) -> bool {
-        let own = Vec::from_iter(self.ties.iter().chain(&self.due_tie).map(|tie| main_of(tie)));
-        let its = || volume.ties.iter().map(|tie| main_of(tie));
-        if !own.iter().any(|tie| is_a_servers(tie)) || !its().any(is_a_servers) {
-            return its().any(|tie| own.contains(&tie));
-        }
-        // Release 0.3.0 left a copied directory with the ties of both servers. The directory gets
-        // a tie last, so a volume that lacks its newest has stayed with the other server.
-        let newest =
-            self.due_tie.as_ref().filter(|due| self.ties.iter().any(|it| main_of(it) == *due));
-        its().all(|tie| !is_a_servers(tie) || own.contains(&tie))
-            && newest.is_none_or(|newest| its().any(|tie| tie == newest))
+        let found = volume.found.as_ref().filter(|it| it.place == volume.place);
+        found.is_some_and(|its| match its.server.zip(self.own.server) {
+            Some((its, own)) => its == own,
+            None => its.disk == self.own.disk,
+        })
+    }
+
+    /// Those of its own volumes, of its history, and then of the directory, as far as they have any.
+    pub fn superblocks(&self) -> Result<Vec<Superblock>> {
+        let history =
+            Archive::exists(&self.dir)?.then(|| Superblock::of(&self.dir, Place::History));
+        let (history, own) =
+            (history.transpose()?.flatten(), Superblock::of(&self.dir, Place::Data)?);
+        Ok(self.tied().cloned().chain(history).chain(own).collect())
+    }
+
+    fn tied(&self) -> impl Iterator<Item = &Superblock> {
+        self.volumes.iter().filter(|it| self.is_tied(it)).filter_map(|it| it.found.as_ref())
     }
 
     fn untied(&self) -> impl Iterator<Item = &Volume> {
         self.volumes.iter().filter(|volume| !self.is_tied(volume) && may_exist(&volume.path))
     }
 
-    /// Whether that volume has files of a store, and no tie that shows them to be this directory's.
-    pub fn is_in_doubt(&self, name: &str) -> bool {
-        self.untied().any(|it| it.name == name && it.files.iter().any(|file| file != INCOMING))
+    /// Whether that volume has files of a store, and nothing shows them to be this directory's.
+    pub fn is_in_doubt(&self, place: Place) -> bool {
+        self.untied().any(|it| it.place == place && it.files.iter().any(|file| file != INCOMING))
     }
 
     pub(crate) fn are_in_doubt(&self) -> bool {
-        TIED.iter().any(|name| self.is_in_doubt(name))
+        TIED.into_iter().any(|place| self.is_in_doubt(place))
     }
 
     /// Refuses a store with an empty mount point, or another store's volume, in place of its own.
     pub(crate) fn check_are_mounted(&self) -> Result<()> {
         for volume in self.untied() {
-            let found = match (volume.ties.is_empty(), volume.files.is_empty()) {
-                (false, false) => "is another store's",
-                _ if self.ties.is_empty() => continue,
-                (false, true) => "is another store's",
-                (true, false) => "is another store's, or has lost its ties",
-                (true, true) => "is empty",
+            let found = match (&volume.found, volume.files.is_empty()) {
+                (Some(_), false) => "is another store's",
+                _ if !self.own.has_volumes => continue,
+                (Some(_), true) => "is another store's",
+                (None, false) => "is another store's, or has lost its superblock",
+                (None, true) => "is empty",
             };
-            return Err(Code::InvalidArgument.because(format!(
-                "{} has had a store, but its {}/ {found}. Mount its own volume. If this is its own, \
-                 or an empty one in place of a lost one, {}",
-                self.dir.display(),
-                volume.name,
-                self.how_to_tie([volume])
+            return Err(self.refusal(&format!(
+                "has had a store, but its {}/ {found}. Mount its own volume. If this is its own, or \
+                 an empty one in place of a lost one",
+                volume.place.name()
             )));
         }
         Ok(())
     }
 
-    /// For a store that cannot be used as it is, because of `fault`. Only a tie can then tell damage,
-    /// which may be repaired or replaced, from another store's volume.
+    /// For a store that cannot be used as it is, because of `fault`. Only a superblock can then tell
+    /// damage, which may be repaired or replaced, from another store's volume.
     pub fn check_are_tied(&self, fault: &Error) -> Result<()> {
-        if !self.are_in_doubt() {
-            return Ok(());
+        let why = format!(
+            "is damaged, or its base/ or layers/ is another store's: {}. Mount its own volumes. If \
+             these are its own, and a server is to repair or replace them",
+            fault.message
+        );
+        let refusal = Error { code: fault.code, ..self.refusal(&why) };
+        if self.are_in_doubt() { Err(refusal) } else { Ok(()) }
+    }
+
+    /// The way out of each is the operator's word.
+    pub(crate) fn refusal(&self, why: &str) -> Error {
+        let dir = self.dir.display();
+        let message = format!("{dir} {why}, run `forkwood adopt --volumes --data {dir}`");
+        Code::InvalidArgument.because(message)
+    }
+
+    /// Refuses a link or a mount that another directory may still use, and notes this one as the user
+    /// of any other. `take` comes between the two.
+    ///
+    /// A copy has every file of its original, and in another container even its path. But it is
+    /// another directory to the file system. A server notes nothing: a copy of its directory is an
+    /// older disk of its own.
+    pub(super) fn take(&self, disk: &Disk, take: impl FnOnce() -> Result<()>) -> Result<()> {
+        let (own, mut passes) = (user_name(&self.dir)?, false);
+        for Volume { place, path, found, .. } in &self.volumes {
+            let user = found.as_ref().and_then(|it| it.user.as_ref());
+            let Some(user) = user.filter(|it| **it != own && is_attached(path)) else { continue };
+            // Where that directory can be seen, taking the volume finds out whether it leads here.
+            if !last_owner(path).is_some_and(|it| user_name(&it).is_ok_and(|it| it == *user)) {
+                return Err(self.refusal(&format!(
+                    "has a {}/ that is another store's, since another directory has last used it. \
+                     Give each a volume of its own. If the other is no longer used",
+                    place.name()
+                )));
+            }
+            passes = true;
         }
-        Err(fault.code.because(format!(
-            "{} is damaged, or its {BASE}/ or {LAYERS}/ is another store's: {}. Mount its own \
-             volumes. If these are its own, and a server is to repair or replace them, {}",
-            self.dir.display(),
-            fault.message,
-            self.how_to_tie(self.untied())
-        )))
+        take()?;
+        if passes { self.note_user(disk) } else { Ok(()) }
     }
 
-    /// Refuses a link or a mount without a tie. Another store may have the very same state there, so
-    /// that this one opens on it proves nothing.
-    pub(crate) fn check_none_is_a_strangers(&self) -> Result<()> {
-        let is_doubtful = |it: &&Volume| self.is_in_doubt(it.name) && is_attached(&it.path);
-        let Some(first) = self.untied().find(is_doubtful) else { return Ok(()) };
-        Err(Code::InvalidArgument.because(format!(
-            "{} is of release 0.2.0 or earlier, and nothing shows whether the link or mount at its \
-             {}/ is another store's. If its volumes are its own, {}",
-            self.dir.display(),
-            first.name,
-            self.how_to_tie(self.untied())
-        )))
-    }
-
-    /// For a directory that is to get another server's `marker`. What lies in it has been copied or
-    /// moved with it, but a link or a mount may lead to a volume that its former server still has.
-    pub(super) fn check_may_pass_to(&self, marker: &str) -> Result<()> {
-        let stays = |it: &&Volume| {
-            let has = |server| it.ties.iter().any(|tie| main_of(tie).ends_with(server));
-            it.ties.iter().any(|tie| is_a_servers(tie))
-                && !has(marker)
-                && !it.files.is_empty()
-                && is_attached(&it.path)
-        };
-        let shared = Vec::from_iter(self.volumes.iter().filter(stays));
-        let Some(first) = shared.first() else { return Ok(()) };
-        Err(Code::InvalidArgument.because(format!(
-            "{} was another server's, and its {}/ is another store's unless that volume was copied \
-             or given up too. Mount its own volumes. If these are its own, {}",
-            self.dir.display(),
-            first.name,
-            self.how_to_tie(shared.iter().copied())
-        )))
-    }
-
-    /// The operator's word that these volumes are the directory's.
-    fn how_to_tie<'a>(&self, volumes: impl IntoIterator<Item = &'a Volume>) -> String {
-        // One for each process, so that a refusal which is met again is not logged again.
-        static SALT: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        let tie = format!("{TIE}{:016x}", SALT.hash_one(&self.dir));
-        let mut steps = format!("touch {tie}");
-        for Volume { name, ties, .. } in volumes {
-            let untie =
-                if ties.is_empty() { String::new() } else { format!("rm {name}/{TIE}* && ") };
-            steps = format!("{untie}{steps} {name}/{tie}");
+    fn note_user(&self, disk: &Disk) -> Result<()> {
+        let user = Some(user_name(&self.dir)?);
+        for found in self.tied().filter(|it| it.user != user && it.server.is_none()) {
+            let _a_store_on_a_full_disk_still_opens =
+                Superblock::update(disk, (&self.dir, found.place), |it| it.user = user.clone());
         }
-        format!("run `{steps}` there")
+        Ok(())
+    }
+
+    /// Makes the directory `server`'s. What lies in it has been copied or moved with it, but a link
+    /// or a mount may lead to a volume that its former server still has.
+    pub(super) fn pass_to(&self, disk: &Disk, server: Server) -> Result<()> {
+        let is_anothers = |it: &Superblock| it.server.is_some_and(|its| its != server);
+        for Volume { place, path, found, files } in &self.volumes {
+            if found.as_ref().is_some_and(is_anothers) && !files.is_empty() && is_attached(path) {
+                return Err(self.refusal(&format!(
+                    "was another server's, and its {}/ is another store's unless that volume was \
+                     copied or given up too. Mount its own volumes. If these are its own",
+                    place.name()
+                )));
+            }
+        }
+        // Meanwhile they are tied by their disk alone, whichever server the directory names.
+        let own = self.update(disk, |_| ())?;
+        for found in self.tied().filter(|it| is_anothers(it)) {
+            let untied = Superblock { disk: own.disk, server: None, ..found.clone() };
+            untied.save_in(disk, &found.place.within(&self.dir))?;
+        }
+        self.update(disk, |it| it.server = Some(server)).map(drop)
+    }
+
+    fn update(&self, disk: &Disk, change: impl FnOnce(&mut Superblock)) -> Result<Superblock> {
+        Superblock::update(disk, (&self.dir, Place::Data), change)
     }
 
     /// Refuses files that the unfinished work in this directory has not written.
     pub(crate) fn check_are_own(&self) -> Result<()> {
         for volume in &self.volumes {
-            let is_own = |file: &String| self.is_tied(volume) && is_a_stores(volume.name, file);
+            let is_own = |file: &String| self.is_tied(volume) && is_a_stores(volume.place, file);
             if !volume.files.iter().all(is_own) {
                 return Err(not_written_here(&volume.path));
             }
@@ -175,105 +184,76 @@ impl Volumes {
         Ok(())
     }
 
-    /// [`Volumes::tie`] for a store that has opened on them. The first tie of one that has files
-    /// already is noted beforehand, or a crash could leave them with what passes for a stranger's.
-    pub fn adopt(mut self, disk: &Disk) -> Result<()> {
-        if self.ties.is_empty() && self.due_tie.is_none() {
-            disk.create(&self.dir.join(format!("{DRAFT}{}", self.due_tie.insert(new_tie()))))?;
-        }
-        if self.ties.is_empty() {
-            disk.sync_dir(&self.dir)?;
-        }
+    /// [`Volumes::tie`] for a store that has opened on them.
+    pub fn use_them(&self, disk: &Disk) -> Result<()> {
         self.tie(disk)?;
-        let mut draft = self.due_tie.iter().map(|tie| self.dir.join(format!("{DRAFT}{tie}")));
-        draft.try_for_each(|draft| disk.remove_all(&draft))?;
-        if !self.due_tie.as_deref().is_some_and(is_a_servers) {
-            last_user::note(disk, &self.dir)?;
-        }
-        Ok(())
+        Self::of(&self.dir)?.note_user(disk)
     }
 
     /// Makes both volumes this directory's, and no other server's. It comes before anything is
     /// written to them.
     pub fn tie(&self, disk: &Disk) -> Result<()> {
-        let tie = self.due_tie.as_ref().or(self.ties.first()).cloned().unwrap_or_else(new_tie);
-        let tie = main_of(&tie);
-        let is_former = |it: &String| {
-            self.due_tie.as_deref().is_some_and(is_a_servers)
-                && is_a_servers(it)
-                && main_of(it) != tie
-        };
-        let pair = [tie.to_owned(), format!("{tie}{SPARE}")];
-        let is_due = |ties: &[String]| {
-            !pair.iter().all(|name| ties.contains(name)) || ties.iter().any(is_former)
-        };
-        let put_in = |place: &Path, ties: &[String]| {
-            let mut missing = pair.iter().map(|name| place.join(name)).filter(|it| !may_exist(it));
-            missing.try_for_each(|path| disk.create(&path).map(drop))?;
-            disk.sync_dir(place)?;
-            remove(disk, place, &Vec::from_iter(ties.iter().filter(|it| is_former(it)).cloned()))
-        };
-        let mut all = self.volumes.iter().map(|volume| &volume.ties).chain([&self.ties]);
-        if disk.is_read_only() || !all.any(|ties| is_due(ties)) {
+        let done =
+            self.tied().filter(|it| (it.disk, it.server) == (self.own.disk, self.own.server));
+        if disk.is_read_only() || self.own.has_volumes && done.count() == TIED.len() {
             return Ok(());
         }
-        for volume in self.volumes.iter().filter(|volume| is_due(&volume.ties)) {
+        // The directory's comes first, or a crash could leave them with what passes for a stranger's.
+        let Superblock { disk: id, server, .. } = self.update(disk, |_| ())?;
+        for Volume { place, path, found, .. } in &self.volumes {
+            let user = found.clone().and_then(|it| it.user).filter(|_| server.is_none());
+            let due = Superblock { disk: id, server, user, ..Superblock::new(*place) };
             // A new one is made aside, or a crash could leave what passes for a mount point.
-            let is_new = !volume.path.try_exists()?;
-            let draft = self.dir.join(format!("{DRAFT}{}", volume.name));
-            let place = if is_new { &draft } else { &volume.path };
-            disk.create_dir(place)?;
-            put_in(place, &volume.ties)?;
-            if is_new {
-                disk.rename(&draft, &volume.path)?;
+            let draft = self.dir.join(format!("{DRAFT}{}", place.name()));
+            let at = if path.try_exists()? { path } else { &draft };
+            disk.create_dir(at)?;
+            due.save_in(disk, at)?;
+            if at == &draft {
+                disk.rename(&draft, path)?;
             }
         }
-        if !is_due(&self.ties) {
-            return Ok(disk.sync_dir(&self.dir)?);
-        }
-        // An earlier try may have been killed before its sync.
-        self.volumes.iter().try_for_each(|volume| disk.sync_dir(&volume.path))?;
-        put_in(&self.dir, &self.ties)
+        disk.sync_dir(&self.dir)?;
+        self.update(disk, |it| it.has_volumes = true).map(drop)
     }
 
     /// For a directory without a store: no volume that an earlier one had there is its own any more.
     pub fn disown(&self, disk: &Disk) -> Result<()> {
-        remove(disk, &self.dir, &self.ties)
+        match self.own.server {
+            None => Superblock::remove_from(disk, &self.dir),
+            Some(_) => {
+                let forget =
+                    |it: &mut Superblock| (it.has_volumes, it.history) = Default::default();
+                self.update(disk, forget).map(drop)
+            }
+        }
     }
 
-    /// Deletes what [`Volumes::check_are_own`] has passed, and then the ties.
+    /// Deletes what [`Volumes::check_are_own`] has passed, and then the superblocks.
     pub(super) fn empty(&self, disk: &Disk) -> Result<()> {
-        for volume in &self.volumes {
-            remove(disk, &volume.path, &volume.files)?;
-            remove(disk, &volume.path, &volume.ties)?;
+        for Volume { path, files, .. } in &self.volumes {
+            files.iter().try_for_each(|name| disk.remove_all(&path.join(name)))?;
+            if !files.is_empty() {
+                disk.sync_dir(path)?;
+            }
+            Superblock::remove_from(disk, path)?;
         }
         self.disown(disk)
     }
 }
 
-fn new_tie() -> String {
-    format!("{TIE}{:016x}", rand::random::<u64>())
-}
-
-fn is_a_servers(tie: &str) -> bool {
-    tie.contains(SERVER_MARKER)
-}
-
-fn main_of(tie: &str) -> &str {
-    tie.trim_end_matches(SPARE)
+/// Devices may be numbered anew at each boot, so the time of its making tells file systems apart.
+fn user_name(dir: &Path) -> Result<String> {
+    let found = dir.metadata()?;
+    let made = found.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{:x}-{:x}", found.ino(), made.unwrap_or_default().as_nanos()))
 }
 
 /// Whether a store that is being made has such a name in that volume.
-fn is_a_stores(volume: &str, name: &str) -> bool {
-    match volume {
-        BASE => [INCOMING, KEYS, HOLDS].contains(&name) || PartId::is_name(name),
+fn is_a_stores(place: Place, name: &str) -> bool {
+    match place {
+        Place::Base => [INCOMING, KEYS, HOLDS].contains(&name) || PartId::is_name(name),
         _ => is_among_layers(name),
     }
-}
-
-fn remove(disk: &Disk, dir: &Path, names: &[String]) -> Result<()> {
-    names.iter().try_for_each(|name| disk.remove_all(&dir.join(name)))?;
-    Ok(if names.is_empty() { Ok(()) } else { disk.sync_dir(dir) }?)
 }
 
 pub(super) fn not_written_here(volume: &Path) -> Error {

@@ -18,8 +18,8 @@ use crate::base::manifest::{self, Manifest};
 use crate::base::{Base, Cut};
 use crate::base::{Folding, PartId, layout::Column, layout::Layout, part::column_path};
 use crate::directory::entries;
-use crate::names::is_tie;
 use crate::record::{Record, encode_node};
+use crate::superblock::Superblock;
 use forkwood_disk::Disk;
 use forkwood_trees::{Genesis, Result, TreeHasher, TreeSpec, TreeState};
 use rayon::prelude::*;
@@ -61,7 +61,7 @@ pub fn load_parts(
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Vec<TreeState>> {
     let dirs = held.iter().chain([&PartId::TOP]).map(|&id| (id, dir.join(id.to_string())));
-    for name in entries(dir)?.iter().filter(|name| !is_tie(name)) {
+    for name in entries(dir)?.iter().filter(|name| !Superblock::has_name(name)) {
         disk.remove_all(&dir.join(name))?;
     }
     dirs.clone().try_for_each(|(_, dir)| disk.create_dir(&dir))?;

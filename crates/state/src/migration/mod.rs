@@ -1,6 +1,47 @@
 //! Bringing the data directories of older releases up to date. A new migration goes here.
 //!
+//! Each opening for writing calls [`migrate`] first. Any step of it may be cut short and repeated.
 //! A field that an older file merely lacks needs none, and is handled where that file is read.
 
 pub mod format_1;
+mod history_move;
 pub mod untied;
+
+use crate::chain_log::ChainLog;
+use crate::directory::{CHAIN, Volumes};
+use crate::superblock::markers;
+use forkwood_disk::Disk;
+use forkwood_trees::Result;
+use std::path::Path;
+
+/// Brings the store in `dir`, whose lock the caller holds, to the present formats.
+pub fn migrate(disk: &Disk, dir: &Path) -> Result<()> {
+    format_1::upgrade_logging(disk, dir)?;
+    write_superblocks(disk, dir);
+    Ok(())
+}
+
+/// Whether a writer's opening would bar `dir` to the release that has last used it.
+pub fn has_markers(dir: &Path) -> Result<bool> {
+    markers::are_in(dir)
+}
+
+/// Replaces markers by superblocks, and writes again a slot that is lost or damaged. Neither changes
+/// what the directory says, so on a full disk both can wait.
+pub fn write_superblocks(disk: &Disk, dir: &Path) {
+    let write = || -> Result<()> {
+        // A volume's markers are read with its directory's, which is the last of these.
+        let all = Volumes::of(dir)?.superblocks()?;
+        all.iter().try_for_each(|it| it.save_in(disk, &it.place.within(dir)))?;
+        if has_markers(dir)? {
+            // Without them, those releases would take any volume for their own.
+            ChainLog::bar_earlier_releases(disk, &dir.join(CHAIN))?;
+        }
+        all.iter().try_for_each(|it| markers::remove_from(disk, &it.place.within(dir)))
+    };
+    if !disk.is_read_only()
+        && let Err(error) = write()
+    {
+        tracing::warn!(%error, "the superblocks will be written at a later start");
+    }
+}

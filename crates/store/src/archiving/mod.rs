@@ -10,7 +10,6 @@ use forkwood_forks::block::{Block, Past};
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span, Suspects};
 use forkwood_state::chain::Chain;
-use forkwood_state::directory::ENDED_HISTORY;
 use forkwood_state::inventory::BlockSet;
 use forkwood_state::layer::Layer;
 use forkwood_transfer::repair::pull_layer;
@@ -163,8 +162,8 @@ impl Inner {
             return Err(match is_elsewhere() && number < self.chain.read().oldest().number {
                 true => Code::Unavailable.because(format!(
                     "block {number} may be in a history that this server has had, and now runs \
-                     without: mount its volume, or give that history up by making the file \
-                     `{ENDED_HISTORY}` in the data directory"
+                     without: mount its volume, or give that history up with `forkwood adopt \
+                     --no-history`"
                 )),
                 false => pruned(""),
             });
@@ -187,7 +186,8 @@ impl Inner {
             if is_elsewhere() {
                 return Err(Code::Unavailable.because(format!(
                     "block {number} may be in a history or a span that this archive has had, and \
-                     now runs without: put that back, or replace the archive if it is lost"
+                     now runs without: put that back, or replace the archive if it is lost. If only its \
+                     data directory was lost, see `forkwood adopt --gaps`"
                 )));
             }
             let ranges = archived.archive.ranges(self.chain.read().tip().number);

@@ -142,8 +142,12 @@ impl Inner {
         }
     }
 
-    /// Writes the `chain` file and each layer again, if it has been deleted or replaced.
+    /// Writes each superblock, the `chain` file and each layer again, if it has been deleted or replaced.
     fn put_back_lost_files(&self) -> Result<()> {
+        let (dir, superblocks) = &self.superblocks;
+        for superblock in superblocks {
+            let _no_read_needs_it = superblock.put_back(&self.forest.options.disk, dir);
+        }
         let mut files = u64::from(self.chain_log.put_back()?);
         let layer_set = self.forest.layer_set.load_full();
         for lost in layer_set.layers.values().filter(|it| !self.layer_files.has(it)) {

@@ -298,7 +298,7 @@ pub fn spans(dir: &Path) -> Vec<String> {
     names
         .into_iter()
         .filter(|name| {
-            let beside = ["orders", "suspects", "history-id-", "first-order-"];
+            let beside = ["orders", "suspects", "superblock-"];
             !beside.iter().any(|it| name.starts_with(it))
         })
         .collect()

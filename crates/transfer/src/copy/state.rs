@@ -179,10 +179,16 @@ fn copy(
     if staging.install_if_checked()? && purpose.is_join() {
         return Ok(OfflineStore::open(&options.disk, dir)?.chain.read().summary());
     }
+    let top = staging.old.base.join(PartId::TOP.to_string()).join(manifest::FILE_NAME);
+    if Archive::exists(dir)?
+        && let Ok(old) = Manifest::decode(&read_sealed(&options.disk, &top)?, PartId::TOP)
+    {
+        Archive::note_replacement(&options.disk, dir, old.folding.folded)?;
+    }
     let saved: Option<Progress> = read_progress(&options.disk, &staging.progress_path());
     let saved = saved.filter(|_| !matches!(purpose, Purpose::Restore));
     if saved.is_some() {
-        // A volume may have been lost since, and must not be made again without its tie.
+        // A volume may have been lost since, and must not be made again without its superblock.
         Volumes::of(dir)?.tie(&options.disk)?;
     }
     let session = saved.as_ref().map_or_else(rand::random, |saved| saved.session);

@@ -8,7 +8,8 @@ fn a_start_that_has_to_write_waits_for_room() {
     let shell = Shell::with_cluster("--voters 1 --holders 1 --copies 1");
     shell.commit_blocks(CLUSTER, 1..=2);
     stop(&shell);
-    shell.sh("c", "rm node-1/data/store-id-*-spare node-2/data/server-of-*");
+    shell
+        .sh("c", "rm node-1/data/superblock-? node-1/data/*/superblock-? node-2/data/superblock-?");
     shell.write("ailment", "Full");
     let mut servers = [1, 2].map(|id| {
         let log = std::fs::File::create(shell.path(format!("log-{id}"))).unwrap();

@@ -2,7 +2,6 @@
 
 use super::{archives, assert_does_not_start, stop};
 use crate::support::{CLUSTER, Shell, eventually};
-use forkwood_disk::Disk;
 use serde_json::json;
 use std::fs;
 
@@ -53,7 +52,7 @@ fn a_voter_that_has_only_its_log_needs_no_upgrade() {
 }
 
 #[test]
-fn a_server_takes_a_whole_data_directory_from_another_and_heals_from_any_lost_tie() {
+fn a_server_takes_a_whole_data_directory_from_another_and_heals_from_any_lost_slot() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.ok("cluster add --dir c");
     shell.commit_blocks(CLUSTER, 1..=3);
@@ -64,17 +63,15 @@ fn a_server_takes_a_whole_data_directory_from_another_and_heals_from_any_lost_ti
     for lost in 0..2 {
         shell.kill("c/node-3/pid");
         for place in ["", "base", "layers"].map(|it| shell.path("c/node-3/data").join(it)) {
-            let mut ties = Disk::default().list(&place).unwrap();
-            ties.retain(|name| name.starts_with("store-id-"));
             let other = usize::from(place.ends_with("base"));
-            fs::remove_file(place.join(&ties[lost ^ other])).unwrap();
+            fs::remove_file(place.join(format!("superblock-{}", lost ^ other))).unwrap();
         }
         shell.ok("cluster up --dir c");
     }
 }
 
 #[test]
-fn a_server_heals_without_its_volumes_and_with_a_base_that_has_only_its_tie() {
+fn a_server_heals_without_its_volumes_and_with_a_base_that_has_only_its_superblock() {
     let shell = Shell::with_cluster("--voters 1 --followers 1");
     shell.commit_blocks(CLUSTER, 1..=3);
     for lost in [&["base", "layers"][..], &["base/top", "base/part-1", "base/keys"]] {

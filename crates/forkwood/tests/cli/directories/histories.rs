@@ -71,7 +71,9 @@ fn nor_does_one_whose_config_does_not_say_that_it_is_an_archive() {
     assert_eq!(error_at_block_3(&shell, CLUSTER), "unavailable");
     shell.fails(&format!("backup {CLUSTER} --to b"), &["--allow-missing-history"]);
     shell.fails(&format!("admin remove 2 {CLUSTER}"), &["--drop-history"]);
-    shell.write("c/node-2/data/ended-history", "");
+    shell.kill("c/node-2/pid");
+    shell.ok("adopt --no-history --data c/node-2/data");
+    shell.ok("cluster up --dir c");
     eventually("it is given up", || error_at_block_3(&shell, CLUSTER) == "block_pruned");
 }
 

@@ -42,7 +42,7 @@ fn a_server_does_not_start_before_its_layers_are_mounted() {
     assert_does_not_start(&shell, "c/node-2", "Mount");
 
     // The volume is lost, and the operator does as the message says.
-    shell.vouch_for_volumes("c/node-2/data", &shell.read("c/node-2/log"));
+    shell.vouch_for_volumes(&shell.read("c/node-2/log"));
     shell.ok("cluster up --dir c");
     stop(&shell);
     assert!(shell.ok("verify --data c/node-2/data").contains("up to block 3"));

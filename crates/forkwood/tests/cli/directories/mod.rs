@@ -7,11 +7,11 @@ mod histories;
 mod late_mounts;
 mod owners;
 mod reading;
+mod superblocks;
 mod used_hosts;
 
 use crate::support::{CLUSTER, Shell, eventually};
 use forkwood_disk::Moment;
-use std::fs;
 
 pub fn files(shell: &Shell, dir: &str) -> Moment {
     Moment::capture(&shell.path(dir)).unwrap()
@@ -31,11 +31,7 @@ pub fn assert_does_not_start(shell: &Shell, dir: &str, words: &str) {
 }
 
 pub fn untie(shell: &Shell, dir: &str) {
-    for entry in fs::read_dir(shell.path(dir)).unwrap().map(Result::unwrap) {
-        if entry.file_name().to_string_lossy().starts_with("store-id-") {
-            fs::remove_file(entry.path()).unwrap();
-        }
-    }
+    shell.sh(dir, "rm -f superblock-?");
 }
 
 fn stop(shell: &Shell) {

@@ -111,11 +111,7 @@ fn a_follower_is_not_founded_again() {
     assert!(files(&shell, "c/node-2/data") == before);
 
     // As release 0.2.0 left it.
-    for entry in fs::read_dir(shell.path("c/node-2/data")).unwrap().map(Result::unwrap) {
-        if entry.file_name().to_string_lossy().starts_with("server-of-") {
-            fs::remove_file(entry.path()).unwrap();
-        }
-    }
+    ["", "base", "layers"].iter().for_each(|it| untie(&shell, &format!("c/node-2/data/{it}")));
     shell.fails("found --config c/node-2/server.toml", &["must not be founded again"]);
     shell.ok("cluster up --dir c");
 }

@@ -54,7 +54,7 @@ fn no_store_is_made_where_a_user_has_one_of_its_names() {
     shell.ok("export --data store --to leaves");
     shell.ok(&format!("init --dir c --voters {}", free_addresses::<1>()[0]));
     let data = "c/node-1/data";
-    for name in ["orders", "has-history", "chain-index", "incoming"] {
+    for name in ["orders", "chain-index", "incoming"] {
         shell.sh(".", &format!("rm -rf {data} && mkdir -p {data}/{name}/2026"));
         shell.write(&format!("{data}/{name}/2026/december.csv"), "a user's");
         let before = files(&shell, data);
@@ -64,6 +64,18 @@ fn no_store_is_made_where_a_user_has_one_of_its_names() {
         assert_does_not_start(&shell, "c/node-1", "nothing shows that they are this server's");
         assert!(files(&shell, data) == before);
     }
+
+    shell.sh(".", &format!("rm -r {data} && mkdir {data} && echo mine > {data}/superblock-0"));
+    let before = files(&shell, data);
+    shell.fails(&format!("run --data {data}"), &["superblock-0"]);
+    assert_does_not_start(&shell, "c/node-1", "superblock-0");
+    assert!(files(&shell, data) == before);
+
+    // Earlier releases had an empty file of that name.
+    shell.sh(data, "mv superblock-0 has-history");
+    shell.commit_blocks(&format!("--data {data}"), 1..=1);
+    shell.commit_blocks(&format!("--data {data}"), 2..=2);
+    assert_eq!(shell.read(&format!("{data}/has-history")), "mine\n");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::{
 };
 
 pub const MAGIC: [u8; 8] = *b"FWRAFLOG";
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 /// The last two segments are in memory, and small entries take far more there than on disk.
 const MOST_ENTRIES: usize = 512;
 

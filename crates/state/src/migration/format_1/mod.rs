@@ -91,7 +91,7 @@ pub fn upgrade(disk: &Disk, dir: &Path, progress: Progress) -> Result<bool> {
 }
 
 /// [`upgrade`], with its progress in the log.
-pub fn upgrade_logging(disk: &Disk, dir: &Path) -> Result<bool> {
+pub(super) fn upgrade_logging(disk: &Disk, dir: &Path) -> Result<bool> {
     let next_percent = AtomicU64::new(0);
     upgrade(disk, dir, &|done, total| {
         let percent = done * 20 / total.max(1) * 5;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use forkwood_access::stopped::reading;
 use forkwood_disk::{Disk, LOST_AND_FOUND};
 use forkwood_replica::backup::is_of_the_log;
+use forkwood_store::superblock::Superblock;
 use forkwood_store::{BackupShare, EXTENTS, Holder, Store};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -28,7 +29,9 @@ impl Files {
             disk.write_note(&list, &serde_json::to_vec(&lengths)?)?;
         }
         let json = disk.read_note(&list)?.context(LIST)?;
-        let lengths = serde_json::from_slice(&json).context(LIST)?;
+        let mut lengths: BTreeMap<PathBuf, u64> = serde_json::from_slice(&json).context(LIST)?;
+        // An opening may write those anew, and refuses a volume that has none.
+        lengths.retain(|it, _| !it.iter().any(|it| Superblock::has_name(&it.to_string_lossy())));
         let mut files = Self { dir: dir.into(), lengths };
         files.check().map(|()| files)
     }

@@ -1,0 +1,139 @@
+//! Each volume says whose it is, in two slots of which either will do.
+
+use super::{archives, assert_does_not_start, stop};
+use crate::support::{CLUSTER, Shell, eventually};
+use serde_json::{Value, json};
+use std::{fs, os::unix::fs::MetadataExt};
+
+const DATA: &str = "c/node-2/data";
+const PLACES: [&str; 4] = [".", "base", "layers", "archive"];
+
+fn with_an_archive(history_blocks: u64) -> Shell {
+    Shell::with_cluster(&format!("--voters 1 --archives 1 --history-blocks {history_blocks}"))
+}
+
+fn flip(shell: &Shell, place: &str, slot: u8) {
+    let path = shell.path(format!("{DATA}/{place}/superblock-{slot}"));
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[14] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn error_at(shell: &Shell, block: u64) -> Value {
+    shell.script(CLUSTER, &[json!({"op": "roots", "block": block})])[0]["error"].take()
+}
+
+#[test]
+fn one_damaged_slot_is_written_again_and_two_need_the_operator() {
+    let (shell, verify) = (with_an_archive(2), format!("verify --data {DATA}"));
+    shell.commit_blocks(CLUSTER, 1..=6);
+    stop(&shell);
+    for slot in [0, 1] {
+        PLACES.iter().for_each(|place| flip(&shell, place, slot));
+        shell.fails(&verify, &["superblock"]);
+        shell.ok("cluster up --dir c");
+        stop(&shell);
+        shell.ok(&verify);
+    }
+    for place in PLACES {
+        [0, 1].into_iter().for_each(|slot| flip(&shell, place, slot));
+        assert_does_not_start(&shell, "c/node-2", "forkwood adopt --volumes");
+        shell.ok(&format!("adopt --volumes --data {DATA}"));
+        shell.ok("cluster up --dir c");
+        assert_eq!(error_at(&shell, 1), Value::Null);
+        stop(&shell);
+        shell.ok(&verify);
+    }
+}
+
+#[test]
+fn a_servers_base_and_layers_do_not_pass_for_each_other() {
+    let shell = with_an_archive(2);
+    stop(&shell);
+    shell.sh(DATA, "mv base aside && mv layers base && mv aside layers");
+    assert_does_not_start(&shell, "c/node-2", "Mount its own volume");
+}
+
+#[test]
+fn neither_commits_nor_a_restart_write_one() {
+    let shell = with_an_archive(2);
+    shell.commit_blocks(CLUSTER, 1..=6);
+    stop(&shell);
+    let written_at = || {
+        ["c/node-1/data", DATA].map(|data| {
+            [".", "base", "layers"].map(|place| {
+                let slot = shell.path(format!("{data}/{place}/superblock-0")).metadata().unwrap();
+                (slot.ino(), slot.modified().unwrap())
+            })
+        })
+    };
+    let before = written_at();
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 7..=14);
+    eventually("it has folded", || archives(&shell, "folded") == 13);
+    assert_eq!(written_at(), before);
+}
+
+/// The voter is killed before the archive can log what it has written.
+#[test]
+fn an_empty_disk_does_not_vouch_for_a_history_that_lacks_its_last_second() {
+    let shell = with_an_archive(16);
+    shell.commit_blocks(CLUSTER, 1..=12);
+    eventually("it has the blocks", || archives(&shell, "tip") == 12);
+    shell.sh("c/node-2", "mkdir old new && cp -a history-of-* old");
+    let written =
+        || shell.path(DATA).join("archive/0/layers.0").metadata().map_or(0, |it| it.len());
+    let before = written();
+    shell.ok(&format!("admin history 2 --yes {CLUSTER}"));
+    eventually("it has begun to archive them", || written() > before);
+    shell.kill("c/node-1/pid");
+    stop(&shell);
+
+    shell.sh("c/node-2", "mv data history-of-* new && mv old/* .");
+    let voter = shell.serve("c/node-1");
+    let status = || shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+    eventually("it has folded", || String::from_utf8_lossy(&status()).contains("\"folded\":11"));
+    drop(crate::followed_backup::Running(voter));
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at(&shell, 1), "unavailable");
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["blocks 1 to 10"]);
+
+    stop(&shell);
+    shell.sh("c/node-2", "rm -r data history-of-* && mv new/* .");
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at(&shell, 1), Value::Null);
+}
+
+#[test]
+fn a_gap_is_believed_of_the_disk_that_has_skipped_it_or_of_the_operator() {
+    let save_window = "mkdir -p layers/window && cp -R layers/window archive/ \
+        && mv layers/[0-9]* archive/window/";
+    let empty = "ls | grep -vx archive | xargs rm -r";
+    // With no block, it has no layer to show where its store ended.
+    for (blocks, step, needs_word) in
+        [(0, "true", false), (6, &*format!("{save_window} && {empty}"), false), (6, empty, true)]
+    {
+        let shell = with_an_archive(2);
+        shell.ok(&format!("admin set log_keep_bytes=1 {CLUSTER}"));
+        shell.commit_blocks(CLUSTER, 1..=blocks);
+        eventually("it has the blocks", || archives(&shell, "tip") == blocks);
+        shell.kill("c/node-2/pid");
+        shell.sh(DATA, step);
+        shell.commit_blocks(CLUSTER, blocks + 1..=16);
+        crate::last_copies::until_status(&shell, 1, "folded", json!(15));
+        let voter = || shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+        eventually("the log is purged", || {
+            let status: Value = serde_json::from_slice(&voter()).unwrap();
+            status["servers"][0]["counters"]["log_bytes"] == 0
+        });
+        shell.ok("cluster up --dir c");
+        if needs_word {
+            assert_eq!(error_at(&shell, 10), "unavailable");
+            shell.kill("c/node-2/pid");
+            shell.ok(&format!("adopt --gaps --data {DATA}"));
+            shell.ok("cluster up --dir c");
+        }
+        assert_eq!(error_at(&shell, 10), "block_pruned", "{step}");
+        shell.ok(&format!("backup {CLUSTER} --to b"));
+    }
+}

@@ -1,0 +1,49 @@
+//! The operator's word on a directory, where nothing on the disks can tell lost from late.
+
+use super::{Claim, volumes::TIED};
+use crate::archive::Archive;
+use crate::inventory::BlockSet;
+use crate::superblock::{History, Place, Superblock};
+use forkwood_trees::{Code, Result};
+
+impl Claim {
+    /// The volumes that are in the directory now are its own.
+    pub fn adopt_volumes(&self) -> Result<()> {
+        let (disk, dir) = (&self.disk, &*self.dir);
+        for place in [Place::Data, Place::History] {
+            if Superblock::is_lost_in(&place.within(dir)) {
+                Superblock::new(place).save_in(disk, &place.within(dir))?;
+            }
+        }
+        let own = Superblock::update(disk, (dir, Place::Data), |_| ())?;
+        for place in TIED {
+            if place.within(dir).try_exists()? {
+                let adopted = Superblock { disk: own.disk, ..Superblock::new(place) };
+                adopted.save_in(disk, &place.within(dir))?;
+            }
+        }
+        Superblock::update(disk, (dir, Place::Data), |it| it.has_volumes = true).map(drop)
+    }
+
+    /// The history that it has had, or may have had, is gone for good.
+    pub fn end_history(&self) -> Result<()> {
+        if Archive::exists(&self.dir)? {
+            let why = format!("{} has a history; to end that, delete it", self.dir.display());
+            return Err(Code::InvalidArgument.because(why));
+        }
+        let at = (&*self.dir, Place::Data);
+        Superblock::update(&self.disk, at, |it| it.history = History::Ended).map(drop)
+    }
+
+    /// Its history is the newest copy. So it has never had the blocks that it lacks, unless the log
+    /// has seen them there, and its oldest witnesses are gone for good.
+    pub fn accept_gaps(&self) -> Result<()> {
+        let (disk, dir) = (&self.disk, &*self.dir);
+        if !Archive::exists(dir)? {
+            return Err(Code::InvalidArgument.because(format!("{} has no history", dir.display())));
+        }
+        let all = BlockSet::since(Default::default());
+        Superblock::update(disk, (dir, Place::Data), |it| it.skipped = all)?;
+        Superblock::update(disk, (dir, Place::History), |it| it.first_order = None).map(drop)
+    }
+}

@@ -1,0 +1,233 @@
+//! What each volume of a data directory says of itself: whose it is, and what it has held.
+//!
+//! It has two slots, which are replaced in turn, so that one lost or damaged file costs nothing. The
+//! first that is sound counts. No commit writes them.
+
+pub(crate) mod markers;
+
+use crate::inventory::BlockSet;
+use crate::record;
+use forkwood_disk::Disk;
+use forkwood_trees::{BlockNumber, Code, Result, ServerId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::io::ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound};
+use std::path::{Path, PathBuf};
+
+const MAGIC: &[u8; 8] = b"FKWDSUPR";
+const FORMAT: u32 = 1;
+pub(crate) const SLOTS: [&str; 2] = ["superblock-0", "superblock-1"];
+/// Held from reading a superblock to saving it, wherever another thread may do the same.
+static UPDATING: Mutex<()> = Mutex::new(());
+
+/// The directories that may each be a volume of their own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    #[default]
+    Data,
+    Base,
+    Layers,
+    History,
+}
+
+impl Place {
+    /// Its name in the data directory.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Data => "",
+            Self::Base => "base",
+            Self::Layers => "layers",
+            Self::History => "archive",
+        }
+    }
+
+    pub fn within(self, dir: &Path) -> PathBuf {
+        if self == Self::Data { dir.into() } else { dir.join(self.name()) }
+    }
+}
+
+/// A server of some cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Server {
+    /// The hash of its cluster's name, which is all that earlier releases recorded.
+    pub cluster: u64,
+    pub id: ServerId,
+}
+
+impl Server {
+    pub fn new(cluster: &str, id: ServerId) -> Self {
+        Self { cluster: xxhash_rust::xxh3::xxh3_64(cluster.as_bytes()), id }
+    }
+}
+
+impl std::fmt::Display for Server {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{:016x}-{}", self.cluster, self.id)
+    }
+}
+
+/// What a data directory knows of its `archive/`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum History {
+    #[default]
+    Unknown,
+    /// Its server has made the history's directory, and has yet to fill it.
+    New,
+    /// It has had one, so an empty `archive/` is not mounted.
+    Kept,
+    /// Its operator has deleted that, or given it up.
+    Ended,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Superblock {
+    pub place: Place,
+    /// Random. `base/` and `layers/` have their directory's. A history has its own, which is 0 if
+    /// the log may not have seen it begin.
+    pub disk: u64,
+    pub server: Option<Server>,
+
+    /// Of a data directory, as are the next four: whether `base/` and `layers/` have got theirs.
+    pub has_volumes: bool,
+    pub history: History,
+    /// The blocks that an archive has passed over by replacing its store. It has no end while a
+    /// replacement is under way.
+    pub skipped: BlockSet,
+    /// A voter has started here without a store, so its first disk may be elsewhere.
+    pub began_empty: bool,
+    /// A majority of the voters contradicts its chain.
+    pub has_diverged: bool,
+
+    /// Of `base/` and `layers/` that are no server's: the directory that has last opened them.
+    pub user: Option<String>,
+
+    /// Of a history, as is the next: the oldest block that has had its order there. Older ones may be
+    /// from before release 0.4.0, so a listing cannot show that the first have gone.
+    pub first_order: Option<BlockNumber>,
+    /// It was begun while histories lay inside their data directories.
+    pub is_to_move: bool,
+}
+
+impl Superblock {
+    pub fn new(place: Place) -> Self {
+        Self { place, disk: rand::random_range(1..u64::MAX), ..Self::default() }
+    }
+
+    /// That of `place` in the data directory `dir`, whichever release has written it. `None` means
+    /// that it has none, and never that it cannot be read.
+    pub fn of(dir: &Path, place: Place) -> Result<Option<Self>> {
+        match Self::in_slots(&place.within(dir))? {
+            None => markers::read(dir, place),
+            found => Ok(found),
+        }
+    }
+
+    /// That of the data directory, or a blank one.
+    pub fn of_directory(dir: &Path) -> Result<Self> {
+        Ok(Self::of(dir, Place::Data)?.unwrap_or_default())
+    }
+
+    fn in_slots(volume: &Path) -> Result<Option<Self>> {
+        let mut damage = None;
+        for slot in SLOTS {
+            match Self::in_slot(&volume.join(slot)) {
+                Ok(None) => {}
+                Err(error) if error.code == Code::Corrupt => damage = Some(error),
+                found => return found,
+            }
+        }
+        // It is no `Corrupt`, which would be leave to replace the store.
+        damage.map_or(Ok(None), |error| {
+            Err(Code::InvalidArgument.because(format!(
+                "{}, and the other slot is no better, so nothing shows whose that volume is. If it \
+                 is this data directory's, run `forkwood adopt --volumes` on that",
+                error.message
+            )))
+        })
+    }
+
+    fn in_slot(path: &Path) -> Result<Option<Self>> {
+        let damaged = || record::damaged(path.display().to_string());
+        let file = match Disk::read_only().read(path) {
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(None),
+            Err(error) if matches!(error.kind(), InvalidData | IsADirectory) => Err(damaged())?,
+            file => file?,
+        };
+        match record::open_versioned(&file, MAGIC).ok_or_else(damaged)? {
+            (FORMAT, body) => postcard::from_bytes(body).map(Some).map_err(|_| damaged()),
+            (other, _) => Err(Code::Storage.because(format!(
+                "{} has format {other}, and this build reads {FORMAT}",
+                path.display()
+            ))),
+        }
+    }
+
+    /// Fails if any slot of the data directory or of its volumes is damaged.
+    pub fn verify(dir: &Path) -> Result<()> {
+        let places = [Place::Data, Place::Base, Place::Layers, Place::History];
+        let mut slots = places.iter().flat_map(|it| SLOTS.map(|slot| it.within(dir).join(slot)));
+        slots.try_for_each(|slot| Self::in_slot(&slot).map(drop))
+    }
+
+    /// Whether the slots of `volume` are there, and none of them is sound.
+    pub(crate) fn is_lost_in(volume: &Path) -> bool {
+        Self::in_slots(volume).is_err_and(|error| error.code == Code::InvalidArgument)
+    }
+
+    /// Durably changes that of `place`, or a new one, and returns it. It writes only slots that differ.
+    pub fn update(
+        disk: &Disk,
+        (dir, place): (&Path, Place),
+        change: impl FnOnce(&mut Self),
+    ) -> Result<Self> {
+        let _alone = UPDATING.lock();
+        let mut changed = Self::of(dir, place)?.unwrap_or_else(|| match place {
+            // Each history since release 0.5.0 has got one before its first span.
+            Place::History => Self { place, is_to_move: true, ..Self::default() },
+            _ => Self::new(place),
+        });
+        change(&mut changed);
+        changed.save_in(disk, &place.within(dir)).map(|()| changed)
+    }
+
+    /// For a store that has been open since it had this one: writes again each slot that is lost.
+    pub fn put_back(&self, disk: &Disk, dir: &Path) -> Result<()> {
+        let volume = self.place.within(dir);
+        let is_sound = |slot: &&str| matches!(Self::in_slot(&volume.join(slot)), Ok(Some(_)));
+        if SLOTS.iter().all(is_sound) {
+            return Ok(());
+        }
+        let _alone = UPDATING.lock();
+        let newer = if Self::is_lost_in(&volume) { None } else { Self::in_slots(&volume)? };
+        newer.as_ref().unwrap_or(self).save_in(disk, &volume)
+    }
+
+    pub(crate) fn save_in(&self, disk: &Disk, volume: &Path) -> Result<()> {
+        let sealed = record::sealed_versioned(MAGIC, FORMAT, self);
+        for slot in SLOTS.map(|slot| volume.join(slot)) {
+            if !Disk::read_only().read(&slot).is_ok_and(|found| found == sealed) {
+                disk.write_atomic(&slot, &sealed)?;
+            }
+        }
+        // The process that wrote them may have been killed before its sync.
+        Ok(disk.sync_dir(volume)?)
+    }
+
+    /// Leaves `volume`, which need not exist, without any.
+    pub(crate) fn remove_from(disk: &Disk, volume: &Path) -> Result<()> {
+        markers::remove_from(disk, volume)?;
+        // The second is never the newer.
+        for slot in SLOTS.iter().rev().map(|slot| volume.join(slot)) {
+            if slot.try_exists()? {
+                disk.remove(&slot)?;
+                disk.sync_dir(volume)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a file of this name is part of one, and so no content of its volume.
+    pub fn has_name(name: &str) -> bool {
+        SLOTS.contains(&name.trim_end_matches(".tmp")) || markers::is_one(name)
+    }
+}

@@ -1,0 +1,43 @@
+# A superblock in each volume
+
+**The problem.** A design review classed the 345 bugs of 0.5.0's development, and put 58 down to guessing a directory's identity and contents from its listing. [One function](what-a-directory-is.md) already did the guessing. It went by twelve kinds of empty file in four directories, some of which operators made or deleted by hand. And the storage crates called `Path::exists` or its kin, which take any error for "no", on about 30 lines.
+
+## What was built
+
+- **A superblock** in the data directory, `base/`, `layers/` and `archive/`. [Formats](../docs/reference/formats.md) has its fields. It replaces `server-of-*`, `store-id-*` with its spare, its draft and `used-by`, `has-history`, `new-history`, `ended-history`, `began-empty`, `diverged`, `overruled`, `history-id-*` and `first-order-*`.
+- **One rule of belonging.** If the directory and the volume both name a server, that decides. Otherwise their disk ids do. The sets of ties, their order and their drafts are gone from the server's path.
+- **`forkwood adopt`** replaces five recipes of `touch` and `rm`. Unlike those it takes the directory's lock.
+- **`migration::migrate`** is the first call of every opening for writing. `superblock/markers.rs` alone knows the old files, and translates them in memory, so that a write-protected backup reads as it is.
+- **A lint** denies `exists`, `is_dir`, `is_file` and `is_symlink` in the six crates that keep data.
+
+## Choices
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| Two slots in one file, as redb has them | Two files, each replaced by a renaming | The product promises to heal from any one deleted file. And a slot that is overwritten in place can be torn, so the first could not be told from damage |
+| A sequence number | None: the first sound slot counts | They are written in order, and a change counts only once both are. Each start mends a stale one |
+| Preallocation, for a full disk | None | A slot changes a few times in a server's life. Mending and migrating are put off on a full disk, since they change nothing that the directory says. A start that has news to record waits for room, as it did |
+| The cluster's name | Its hash | That is all that the old markers have |
+| The commands' `unfinished-*`, `chain.new` and `incoming/` | They stay | They are no guesses: each is written first and removed last, and has nothing to say afterwards |
+| A list of spans and ranges | No | [The log has those](bugs/missing-span-says-pruned.md), and a list on the volume goes missing with it |
+| **Each member's disk id in the log** | Only a history's, which was there already | See below |
+| When markers are deleted | After the slots are durable, and after the version of `chain` is raised | With neither markers nor a newer chain, releases 0.3.0 to 0.5.0 would take the directory for one of 0.2.0 and adopt any volume |
+| Both slots damaged | A refusal, and `adopt` | Empty files had no content to damage, so this is a new way to need an operator. It takes two faults in one directory while no store is open there, since the scrub writes lost slots again |
+
+**Why the log has no id of a data directory.** We looked for a decision that would read it. A voter's is made by the survey and the voters file, which must stay for snapshots. A holder's extents are proved against the chain. For an archive, the log would learn "this is another disk", but what it needs is "the old store ended here", which only the old disk can say. So that fact is what the superblock records, and an empty disk says nothing by having none. An id that nothing reads would have been a second source of truth.
+
+## The three wrong answers
+
+| Lead | Confirmed on the code before | Closed by |
+|---|---|---|
+| [A history lacks its last second](bugs/empty-disk-vouches-for-a-gap.md) | Yes | The blocks that a disk has skipped, in its superblock |
+| [A voter was filled on an empty mount point](bugs/upgraded-voters-history-is-not-missed.md) | Yes | A refusal: the chain's old stamps say who was once a follower |
+| [A restored archive's first moments](bugs/starting-archive-says-pruned.md) | Yes, in 3 reads of 60 | A refusal until it has heard the log |
+
+## Wrong guesses
+
+- **That old data could be translated volume by volume.** Release 0.3.0 left copied directories with two servers' ties, which only the directory's own ties resolve. So a volume's markers are read with its directory's, and go first.
+- **That a copied state leaves a trace.** The chain file is copied byte for byte, and the log's start is purged. What it does keep is every stamp.
+- **That the chain's version barred 0.5.0 already.** A test said so, but it tried version 1, and 0.5.0 reads 2. The fixture of 0.5.0 showed it. The chain and the log are now of version 3, and a holder's own file of version 2.
+- **That mending at a start is enough.** A test deletes every file of a running store's `layers/`. It had spared the empty ones.
+- **That any opening may migrate.** `export` and `run` opened a stopped server's directory for writing, to finish what a crash had left. That would have barred it to its own release, so they now only read one that has markers.
