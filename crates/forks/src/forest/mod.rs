@@ -1,6 +1,7 @@
 //! The stored trees that all views of one store share: the base, the layers and their indexes.
 
 pub(crate) mod charge;
+pub(crate) mod coming_leaves;
 pub(crate) mod group_hashes;
 pub mod kept_paths;
 pub(crate) mod latest_writers;
@@ -37,6 +38,7 @@ pub struct Forest {
     pub group_hashes: ArcSwap<GroupHashes>,
     pub drafts: Drafts,
     pub shared_batches: SharedBatches,
+    pub(crate) coming_leaves: coming_leaves::ComingLeaves,
     pub kept_paths: KeptPaths,
     pub proofs_failed: AtomicU64,
     /// The leaves and nodes that have been hashed for the points of trails.
@@ -72,6 +74,7 @@ impl Forest {
             layer_set: ArcSwap::from_pointee(LayerSet { folded: base.folded(), layers: by_number }),
             group_hashes: ArcSwap::from_pointee(GroupHashes::new(hash_cache_bytes)),
             drafts: Drafts::default(),
+            coming_leaves: Default::default(),
             shared_batches: SharedBatches::new(hash_cache_bytes / SHARED_BATCHES_DIVISOR),
             kept_paths: KeptPaths::default(),
             proofs_failed: AtomicU64::new(0),

@@ -40,6 +40,7 @@ pub(crate) use room::check_size;
 use crate::drafts::{Draft, Drafting};
 use crate::forest::Forest;
 use crate::forest::charge::Charge;
+use crate::forest::coming_leaves::Bringer;
 use crate::trail::{Cursor, Holding};
 use crate::view::View;
 use crate::weight::Weight;
@@ -108,6 +109,8 @@ struct Publication {
     running: Mutex<Weak<Drafting>>,
     /// Set once this server has started to fetch the origin's layer.
     fetching_layer: OnceLock<Weak<Drafting>>,
+    /// Of the old leaves that its run here brings. The run has it until those are proved.
+    bringer: Mutex<Option<Arc<Bringer>>>,
     /// Whether its run here is to hash it.
     is_to_be_hashed: AtomicBool,
     /// When its block or a rival was committed. Only late validators need it after that.
@@ -145,6 +148,7 @@ impl Publication {
             early_readers: Arc::default(),
             running: Mutex::default(),
             fetching_layer: OnceLock::new(),
+            bringer: Mutex::default(),
             is_to_be_hashed: AtomicBool::new(false),
             spent: OnceLock::new(),
         })

@@ -60,6 +60,8 @@ impl Publications {
         let (block, forest) = (&view.block, &view.block.forest);
         let (base, need) = (block.name(), Need::of(view));
         self.make_room(&mut self.live.lock(), forest, publisher, need).ok()?;
+        // The publisher waits for this, and not for what is started after it.
+        let copying = Background::start(Some(share.clone()), copy_trails(view.clone()));
         let link = self.link.get();
         let steps = link.map(|_| start_encoding_steps(view, &share));
         let earlier = self.extended_by(view, publisher).await;
@@ -108,7 +110,10 @@ impl Publications {
             announce(link, peers, announcement);
         }
 
-        let ends = open_copy(view).await;
+        let ends = copying.wait().await;
+        for end in ends.iter().filter(|end| end.count > 0) {
+            end.open_to_all(&view.block);
+        }
         publication.ends.send_replace(ends.clone());
         timing.ended(Step::Opened);
         let mut copy = view.clone();
@@ -168,16 +173,13 @@ fn announce(link: &Link, peers: Vec<ServerId>, announcement: Announcement) {
     });
 }
 
-/// Copies the view's trails into segments that any fork can follow, and gives their ends.
-async fn open_copy(view: &View) -> Vec<Cursor> {
+/// Copies the view's trails into segments that any fork may follow, and gives their ends.
+async fn copy_trails(view: View) -> Vec<Cursor> {
     let copy_tree = |cursor: &Cursor| {
         let (block, cursor) = (view.block.clone(), cursor.clone());
         async move { Ok::<_, Infallible>(cursor.copy_to_publish(&block).await) }
     };
     let Ok(ends) = sched::in_parallel(view.cursors.iter().map(copy_tree).collect()).await;
-    for end in ends.iter().filter(|end| end.count > 0) {
-        end.open_to_all(&view.block);
-    }
     ends
 }
 

@@ -16,6 +16,10 @@ use forkwood_trees::{Parent, Result};
 use futures::FutureExt;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+/// How long a list of keys waits for an ordinary block's old leaves, before it is looked up.
+const LEAVES_TIMEOUT: Duration = Duration::from_millis(800);
 
 impl Publications {
     /// Registers a peer's publication. From here on this server relays it, whether it has its base
@@ -117,6 +121,12 @@ impl Publications {
             // Once it is spent, only late validators want it.
             let wants_layer = !is_hashed && publication.spent.get().is_none();
             let layer = wants_layer.then(|| self.fetch_layer(view, publication)).flatten();
+            if wants_layer && !super::is_off('k') {
+                let Announcement { base, sketch, .. } = &publication.announcement;
+                let limit = publication.weight().stretch(LEAVES_TIMEOUT);
+                let coming = &view.block.forest.coming_leaves;
+                *publication.bringer.lock() = Some(coming.expect(*base, &sketch.0, limit));
+            }
             let (base, it) = (view.clone(), publication.clone());
             let run = async move {
                 if is_hashed || !open_vouched(&base, &it, &transfer).await? {

@@ -8,12 +8,14 @@ use super::{Content, Publication, gone};
 use crate::adopt::TreeChange;
 use crate::block::{Groups, PartialTree};
 use crate::drafts::Draft;
+use crate::forest::coming_leaves::LowLeaves;
 use crate::proof::prove_trail;
 use crate::trail::{Cursor, StepList, TrailedBlock};
 use crate::view::{View, decode_steps};
 use forkwood_sched as sched;
-use forkwood_trees::{Code, Error, Leaf, Result, TreeId, TreeState};
-use futures::{FutureExt, future::BoxFuture, future::Shared};
+use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -41,11 +43,17 @@ pub(super) async fn open_vouched(
     transfer: &Arc<Transfer>,
 ) -> Result<bool> {
     let (trees, timing) = (&publication.announcement.trees, &publication.timing);
-    let running = async {
-        let old = transfer.clone().fetch(Content::OldLeaves);
-        let (old, steps) = futures::try_join!(old, decoded_steps(view, publication)?)?;
+    let bringer = publication.bringer.lock().take();
+    let fetching = async {
+        let old =
+            decode_old_leaves(&view.block, &transfer.clone().fetch(Content::OldLeaves).await?)?;
         timing.ended(Step::ProofFetched);
-        let run_tree = |(start, old): (Cursor, Vec<(u64, Leaf)>)| {
+        Ok::<_, Error>(join_all(old.into_iter().map(|it| LowLeaves::new(it).map(Arc::new))).await)
+    };
+    let old = fetching.shared();
+    let running = async {
+        let (old, steps) = futures::try_join!(old.clone(), decoded_steps(view, publication)?)?;
+        let run_tree = |(start, old): (Cursor, Arc<LowLeaves>)| {
             let (block, steps) = (view.block.clone(), steps.clone());
             async move {
                 let steps = &steps[start.tree.at()];
@@ -58,14 +66,18 @@ pub(super) async fn open_vouched(
                     .ok_or_else(|| unsound("too few leaves"))
             }
         };
-        let starts = view.cursors.iter().cloned().zip(decode_old_leaves(&view.block, &old)?);
-        sched::in_parallel(starts.map(run_tree).collect())
-            .await
-            .inspect(|_| timing.ended(Step::StepsRun))
+        let ends =
+            sched::in_parallel(view.cursors.iter().cloned().zip(old).map(run_tree).collect());
+        ends.await.inspect(|_| timing.ended(Step::StepsRun))
     };
-    let verdict =
-        transfer.clone().fetch(Content::Verdict).inspect(|_| timing.ended(Step::ProofChecked));
-    let (ends, _) = futures::try_join!(running, verdict)?;
+    let vouching = async {
+        let (old, _) = futures::try_join!(old.clone(), transfer.clone().fetch(Content::Verdict))?;
+        timing.ended(Step::ProofChecked);
+        bringer.iter().for_each(|bringer| drop(bringer.send_replace(Some(old.clone()))));
+        *publication.bringer.lock() = bringer;
+        Ok(())
+    };
+    let ((), ends) = futures::try_join!(vouching, running)?;
     if publication.is_to_be_hashed.load(Relaxed) {
         return Ok(false);
     }
@@ -226,7 +238,9 @@ impl TreeRun {
         let proved = Arc::new(proved.with(known).await);
         let (steps, level) = (self.steps.clone().await?, block.group_level(tree));
         let indices = proved.groups.positions.iter().flat_map(|it| it << level..(it + 1) << level);
-        let old = indices.zip(proved.groups.leaves.iter().copied()).collect();
+        let old = Arc::new(
+            LowLeaves::new(indices.zip(proved.groups.leaves.iter().copied()).collect()).await,
+        );
         let end = start.run_on_leaves(block, &steps[tree.at()], old).await?;
         let mut end = end.ok_or_else(|| unsound("too few leaves"))?;
         end.attach_if_published(&proved);

@@ -1,18 +1,14 @@
 //! A sample of a published block's keys, which comes with its announcement. It tells a server
 //! whether a fork is retracing that block before the server has the block's steps.
 
+use crate::forest::coming_leaves::fingerprint;
 use crate::trail::{Change, Cursor};
 use crate::view::View;
 use forkwood_transfer::peers::publication::Sketch;
-use forkwood_trees::{Field, Write};
-use xxhash_rust::xxh3::xxh3_64;
+use forkwood_trees::Write;
 
 /// The sample has a key for every so many steps, from the first on.
 pub(super) const STEPS_PER_SAMPLE: usize = 128;
-
-fn fingerprint(key: &Field) -> u32 {
-    xxh3_64(key.as_bytes()) as u32
-}
 
 pub(super) async fn of(view: &View) -> Sketch {
     let mut trees = Vec::new();

@@ -9,8 +9,9 @@ use super::log::CHANGE_BYTES;
 use super::segment::Segment;
 use super::{CHANGES_PER_STEP, Cursor, StepList, Trail, TrailedBlock};
 use crate::block::PartialTree;
+use crate::forest::coming_leaves::LowLeaves;
 use forkwood_sched::{self as sched, TimeSlice};
-use forkwood_trees::{Field, Item, Leaf, Result, TreeState};
+use forkwood_trees::{Field, Item, Result, TreeState};
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::iter::repeat_n;
 use std::ops::Range;
@@ -100,12 +101,13 @@ impl Cursor {
         &self,
         block: &Arc<TrailedBlock>,
         steps: &StepList,
-        old: Vec<(u64, Leaf)>,
+        old: Arc<LowLeaves>,
     ) -> Result<Option<Self>> {
         let (mut cursor, steps) = self.start_to_publish(block, steps).await;
         let keys = Vec::from_iter(steps.filled().map(|step| step.key));
+        let find = move || keys.iter().map(|key| old.of(key)).collect();
         let lows = match block.hasher(self.tree).kind().is_indexed() {
-            true => sched::run_by_cost(old.len(), move || low_leaves(old, &keys)).await,
+            true => sched::run_by_cost(steps.len(), find).await,
             false => Some(Vec::new()),
         };
         let Some(mut lows) = lows.map(Vec::into_iter) else { return Ok(None) };
@@ -263,18 +265,6 @@ impl Cursor {
         }
         true
     }
-}
-
-/// Each key's low leaf and its index, or `None` unless all of them are among `leaves`.
-fn low_leaves(leaves: Vec<(u64, Leaf)>, keys: &[Field]) -> Option<Vec<(u64, Leaf)>> {
-    let mut by_key = Vec::from_iter(leaves.iter().map(|(_, leaf)| leaf.key).zip(0_u32..));
-    by_key.retain(|&(_, place)| !leaves[place as usize].1.is_empty());
-    by_key.sort_unstable_by_key(|&(key, _)| key);
-    let low_leaf = |key: &Field| {
-        let &(_, place) = by_key[..by_key.partition_point(|(it, _)| it <= key)].last()?;
-        Some(leaves[place as usize]).filter(|(_, leaf)| leaf.is_low_leaf_of(key))
-    };
-    keys.iter().map(low_leaf).collect()
 }
 
 #[cfg(test)]

@@ -99,8 +99,8 @@ impl Store {
             Request::KeepProposal(id, publisher) => {
                 Ok(encode(&inner.keep_spare_copy(id, Owner::Builder(publisher)).await?))
             }
-            Request::Keys { publisher, base, lists } => {
-                Ok(encode(&inner.look_up_passed_keys(publisher, base, lists).await?))
+            Request::Keys { publisher, base, lists, others } => {
+                Ok(encode(&inner.take_passed_keys(publisher, base, lists, others).await?))
             }
             Request::HasOrder(block) => Ok(encode(&inner.order_to_lend(block).await?.is_some())),
             Request::Order(block) => (inner.order_to_lend(block).await?)

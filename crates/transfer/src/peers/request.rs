@@ -62,11 +62,13 @@ pub enum Request {
     },
     /// [`Request::Suspect`] for the holder of a piece that the receiver has relayed: `()`.
     RelaySuspect(ServerId, Suspect),
-    /// A proposer's keys, encoded as a `Vec<Read>`, which the receiver should look up: `()`.
+    /// A proposer's keys, encoded as a `Vec<Read>`, which the receiver should look up, and pass on
+    /// to these others: `()`.
     Keys {
         publisher: String,
         base: Parent,
         lists: Bytes,
+        others: Vec<ServerId>,
     },
     /// Whether the receiver has the order of a block's writes: `bool`.
     HasOrder(BlockNumber),

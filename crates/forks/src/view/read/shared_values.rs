@@ -75,10 +75,30 @@ impl View {
             return Ok(values);
         }
         batches.keep_keys(id, &batch, keys);
-        let base = self.on(self.block.clone());
-        let values = self.block.if_still_valid(base.values(id.tree, keys, Cores::Any).await)?;
+        let values = self.block.if_still_valid(self.base_values(id.tree, keys).await)?;
         batches.fill(id, &batch, values.clone());
         Ok(values)
+    }
+
+    /// Only the keys that no published block brings the leaves of are looked up.
+    async fn base_values(&self, tree: TreeId, keys: &Arc<[Field]>) -> Result<Values> {
+        let (base, coming) = (self.on(self.block.clone()), &self.block.forest.coming_leaves);
+        let Some(brought) = coming.likely_for(self.block.name(), tree, keys).await else {
+            return base.values(tree, keys, Cores::Any).await;
+        };
+        let listed = keys.clone();
+        let known = sched::run_by_cost(keys.len(), move || {
+            let value = |key: &Field| {
+                brought.of(key).map(|(_, leaf)| (leaf.key == *key).then_some(leaf.value))
+            };
+            Vec::from_iter(listed.iter().map(value))
+        })
+        .await;
+        let rest =
+            keys.iter().zip(&known).filter(|(_, value)| value.is_none()).map(|(key, _)| *key);
+        let rest = base.values(tree, &Vec::from_iter(rest), Cores::Any).await?;
+        let mut rest = rest.iter().copied();
+        Ok(known.into_iter().filter_map(|value| value.or_else(|| rest.next())).collect())
     }
 }
 

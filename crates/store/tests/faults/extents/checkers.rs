@@ -14,7 +14,7 @@ use forkwood_store::record::{NodeAt, Record};
 use forkwood_store::{Command, Fork, NoPeers, Owner, Store};
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Field, ForkHasher, Item, Op, Read, Result, ServerId,
-    TreeId, Write,
+    SharedKeys, TreeId, Write,
 };
 use futures::future::{FutureExt, join_all, pending};
 use parking_lot::Mutex;
@@ -201,6 +201,37 @@ async fn validators_that_read_paths_get_the_siblings_from_the_checkers_or_else_f
         site.commit_second(&commit, [ORIGIN, BARE].into_iter()).await;
         drop(builder);
         site.end().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_list_of_keys_is_searched_for_only_where_the_proved_block_has_no_leaf() {
+    for damaged in [0, ORIGIN] {
+        let site = Site::with_first_block(115, damaged, Record::Group).await;
+        let (store, unwritten) = (&site.stores[&BARE], [3, 11, SLOTS + 1]);
+        // New keys, whose low leaves are with the holders, and all the slots that may be stale.
+        let write = set((0..SLOTS).step_by(8).chain(2 * SLOTS..2 * SLOTS + 500), 5);
+        let mut builder = fork_as(&site.stores[&ORIGIN], "builder");
+        builder.run_one(write.clone()).await.unwrap();
+        let _a_damaged_one_may_be_lost_already = builder.publish().await;
+        eventually("it has heard of it", async || {
+            !store.publications_for_mirror(&[]).await.is_empty()
+        })
+        .await;
+        // The first validator has its server run the block.
+        let named =
+            ForkHasher::new(store.genesis(), &store.tip().trees).match_for([&write].into_iter());
+        assert_eq!(reader(store, 2).run_one(named.unwrap()).await.is_ok(), damaged != ORIGIN);
+        let keys =
+            Vec::from_iter(write.trees[0].1.iter().map(|it| it.key).chain(unwritten.map(slot)));
+        let list =
+            [Read::SharedValues { tree: TREE, keys: SharedKeys::Listed(keys.into()) }.into()];
+        let searched = site.sum(|it| it.keys_searched);
+        assert_eq!(reader(store, 1).run(&list).await, site.expected(&list).await);
+        let searched = site.sum(|it| it.keys_searched) - searched;
+        assert!(damaged == ORIGIN || searched <= 2 * unwritten.len() as u64, "{searched}");
+        drop(builder);
+        site.stop_unverified().await;
     }
 }
 
