@@ -6,7 +6,7 @@ use crate::trail::{Change, Cursor, Overlay};
 use crate::view::View;
 use forkwood_sched as sched;
 use forkwood_state::layer::digest::LayerDigest;
-use forkwood_state::layer::write::TreeBody;
+use forkwood_state::layer::write::{TreeBody, TreePlan};
 use forkwood_state::layer::{frame::Frame, levels};
 use forkwood_state::record::{encode_group, group_bytes, group_leaves, group_level};
 use forkwood_trees::{Error, Field, Leaf, Result, TreeKind, TreeState};
@@ -93,6 +93,16 @@ impl TreeChange {
             Arc::new(Self { kind, old_size, size: state.size, hashed, old, changes, hashes, frame })
         })
         .await
+    }
+
+    /// How many leaves it adds that are not padding.
+    pub fn key_count(&self) -> usize {
+        let old = self.changes.partition_point(|it| it.index < self.old_size);
+        self.changes[old..].iter().filter(|it| !it.leaf.is_empty()).count()
+    }
+
+    pub fn plan(&self) -> TreePlan {
+        self.frame.plan(self.key_count())
     }
 
     /// The block's leaves that it changes, as they were.

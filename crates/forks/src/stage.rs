@@ -4,111 +4,131 @@
 
 use crate::adopt::TreeChange;
 use crate::block::Block;
-use crate::drafts::{Draft, Staged};
+use crate::drafts::{Draft, Drafts, Staged};
 use crate::view::View;
 use crate::weight::Weight;
 use bytes::Bytes;
 use forkwood_sched as sched;
+use forkwood_state::layer::files::StagedFile;
 use forkwood_state::layer::links::{self, ParentTree};
-use forkwood_state::layer::write::{self, TreeBody};
-use forkwood_trees::{BlockNumber, Code, Error, Result, TreeId, TreeState};
-use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use forkwood_state::layer::write::{TreeBody, TreePlan};
+use forkwood_trees::{BlockNumber, Code, Result, TreeId, TreeState};
+use futures::future::{ready, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// A commit does without the file rather than wait for a disk that hangs.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A layer that has a place to be staged, and its links.
-struct Linked {
-    number: BlockNumber,
-    links: Vec<Bytes>,
-    place: OwnedSemaphorePermit,
-}
-
 impl View {
-    /// Stages `draft`, which leads from this view's block to `trees`, if that block is the tip.
-    pub async fn stage(&self, draft: &Draft, trees: &[TreeState]) {
-        let linked = self.link_if_tip(trees, draft.positions()).await;
-        self.stage_linked(draft, linked).await;
-    }
-
-    /// The draft of `changes`, one for each tree, which is staged.
-    pub(crate) async fn stage_changes(
-        &self,
-        trees: &[TreeState],
-        changes: Vec<Arc<TreeChange>>,
-    ) -> Draft {
-        let positions = changes.iter().map(|it| it.frame.positions().to_vec()).collect();
-        let bodies = join_all(changes.into_iter().map(TreeChange::body)).map(Ok::<_, Infallible>);
-        let Ok(draft) = self.stage_as_made(trees, positions, bodies).await;
-        draft
-    }
-
-    /// The draft of `bodies`, which is staged. Its links need only the `positions` of their groups,
-    /// and so are made meanwhile.
-    pub(crate) async fn stage_as_made<E>(
-        &self,
-        trees: &[TreeState],
-        positions: Vec<Vec<u64>>,
-        bodies: impl Future<Output = Result<Vec<TreeBody>, E>>,
-    ) -> Result<Draft, E> {
-        let linking = self.link_if_tip(trees, positions).map(Ok);
-        let (linked, draft) =
-            futures::try_join!(linking, async { Ok(Draft::new(bodies.await?).await) })?;
-        self.stage_linked(&draft, linked).await;
-        Ok(draft)
-    }
-
-    async fn link_if_tip(&self, trees: &[TreeState], positions: Vec<Vec<u64>>) -> Option<Linked> {
-        let number = self.next_number_if_tip()?;
-        let place = self.block.forest.drafts.place_to_stage()?;
-        let links = self.block.if_still_valid(link(&self.block, number, trees, positions).await);
-        Some(Linked { number, links: links.inspect_err(not_staged).ok()?, place })
-    }
-
-    async fn stage_linked(&self, draft: &Draft, linked: Option<Linked>) {
-        if let Some(linked) = linked
-            && let Ok(staged) = stage(&self.block, draft, linked).await.inspect_err(not_staged)
-        {
+    /// Stages `draft`, which leads from this view's block, if that block is the tip.
+    pub async fn stage(&self, draft: &Draft) {
+        let trees = draft.bodies.iter().map(|body| (body.plan(), ready(Some(body.clone()))));
+        if let Some(staged) = self.stage_if_tip(trees.collect()).await {
             *draft.staged.lock() = Some(staged);
         }
     }
+
+    /// The draft of `changes`, one for each tree, which is staged.
+    pub(crate) async fn stage_changes(&self, changes: Vec<Arc<TreeChange>>) -> Draft {
+        let trees = changes.into_iter().map(|it| (it.plan(), it.body().map(Ok::<_, Infallible>)));
+        let Ok(draft) = self.stage_as_made(trees.collect()).await;
+        draft
+    }
+
+    /// The draft of the bodies that `trees` make. It is linked meanwhile, and each tree is written
+    /// and indexed as soon as it is made.
+    pub(crate) async fn stage_as_made<E>(
+        &self,
+        trees: Vec<(TreePlan, impl Future<Output = Result<TreeBody, E>>)>,
+    ) -> Result<Draft, E> {
+        let (mut making, mut coming) = (Vec::new(), Vec::new());
+        for (plan, body) in trees {
+            let (has_made, made) = oneshot::channel();
+            making.push(body.inspect_ok(|body| drop(has_made.send(body.clone()))));
+            coming.push((plan, made.map(Result::ok)));
+        }
+        let drafting = async { Ok(Draft::new(try_join_all(making).await?).await) };
+        let (draft, staged) = futures::try_join!(drafting, self.stage_if_tip(coming).map(Ok))?;
+        Ok(Draft { staged: staged.into(), ..draft })
+    }
+
+    async fn stage_if_tip(
+        &self,
+        trees: Vec<(TreePlan, impl Future<Output = Option<TreeBody>>)>,
+    ) -> Option<Staged> {
+        let number = self.next_number_if_tip()?;
+        let place = self.block.forest.drafts.place_to_stage()?;
+        // The commit will meet the same error, or do without the file.
+        let note = |error: &_| tracing::debug!(%error, "a published block's layer was not staged");
+        stage(&self.block, number, trees, place.into()).await.inspect_err(note).ok()
+    }
 }
 
-/// The commit will meet the same error, or do without the file.
-fn not_staged(error: &Error) {
-    tracing::debug!(%error, "a published block's layer was not staged");
-}
-
-async fn stage(parent: &Arc<Block>, draft: &Draft, linked: Linked) -> Result<Staged> {
-    let Linked { number, links, place } = linked;
-    let mut pieces = write::body_of(number, parent.header.number, &draft.bodies);
-    pieces.extend(links);
-    let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
-    if !parent.forest.drafts.can_spare(bytes) {
+async fn stage<Coming: Future<Output = Option<TreeBody>>>(
+    parent: &Arc<Block>,
+    number: BlockNumber,
+    trees: Vec<(TreePlan, Coming)>,
+    place: Arc<OwnedSemaphorePermit>,
+) -> Result<Staged> {
+    let (plans, bodies): (Vec<_>, Vec<_>) = trees.into_iter().unzip();
+    let (forest, bytes) = (&parent.forest, plans.iter().map(TreePlan::disk_bytes).sum());
+    if !forest.drafts.can_spare(bytes) {
         return Err(Code::Storage.because("the disk has no room to spare"));
     }
-    let files = parent.forest.layer_files.clone();
-    // The write keeps its place to its end, whether or not anybody waits for it.
-    let place = Arc::new(place);
-    let writing = Arc::downgrade(&place);
-    let written = sched::off_thread(move || files.stage(number, &pieces, place));
-    let file = sched::timeout(Weight::of(bytes).stretch(WRITE_TIMEOUT), written)
-        .await
-        .ok_or_else(|| {
-            parent.forest.drafts.stage_none_while(writing);
-            Code::Storage.because("the disk is too slow")
-        })??;
-    let index_tree = |tree: TreeId| {
-        let (forest, layer) = (parent.forest.clone(), file.layer().clone());
-        sched::run_by_cost(layer.key_count(tree), move || forest.window_keys(tree).prepare(&layer))
+    let (states, positions): (Vec<_>, _) =
+        plans.iter().map(|it| (it.state(), it.positions.clone())).unzip();
+    let links = parent.if_still_valid(link(parent, number, &states, positions).await)?;
+    let disk = &Writes {
+        drafts: &forest.drafts,
+        place: Arc::downgrade(&place),
+        weight: Weight::of(bytes),
     };
-    let keys = try_join_all(parent.forest.trees().map(index_tree)).await?;
-    Ok(Staged { file, keys })
+    let (files, numbers) = (forest.layer_files.clone(), (number, parent.header.number));
+    let file = Arc::new(disk.write(move || files.stage(numbers, &plans, &links, place)).await?);
+    let write_tree = |(tree, body): (TreeId, Coming)| {
+        let (forest, file) = (forest.clone(), file.clone());
+        async move {
+            let body =
+                Arc::new(body.await.ok_or_else(|| Code::Unavailable.because("it was not made"))?);
+            let layer = file.layer().clone();
+            let write = |part: fn(&StagedFile, TreeId, &TreeBody) -> Result<()>| {
+                let (file, body) = (file.clone(), body.clone());
+                disk.write(move || part(&file, tree, &body))
+            };
+            write(StagedFile::write_keys).await?;
+            let index = sched::run_by_cost(layer.key_count(tree), move || {
+                forest.window_keys(tree).prepare(&layer)
+            });
+            futures::try_join!(write(StagedFile::write_records), index).map(|((), keys)| keys)
+        }
+    };
+    let keys = try_join_all(forest.trees().zip(bodies).map(write_tree)).await?;
+    Ok(Staged { file: Arc::into_inner(file).expect("its writes have ended"), keys })
+}
+
+/// The writes to one staged file. Each keeps the file's place to its end, whether or not anybody
+/// waits for it.
+struct Writes<'a> {
+    drafts: &'a Drafts,
+    place: Weak<OwnedSemaphorePermit>,
+    weight: Weight,
+}
+
+impl Writes<'_> {
+    async fn write<T: Send + 'static>(
+        &self,
+        write: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let written = sched::timeout(self.weight.stretch(WRITE_TIMEOUT), sched::off_thread(write));
+        written.await.ok_or_else(|| {
+            self.drafts.stage_none_while(self.place.clone());
+            Code::Storage.because("the disk is too slow")
+        })?
+    }
 }
 
 /// The links of a new layer that changes the groups at `positions`, one piece for each tree.

@@ -49,7 +49,7 @@ impl View {
         };
         let drafting = async {
             let changes = join_all(self.cursors.iter().zip(&touched).map(change)).await;
-            Ok(self.stage_changes(states, changes).await)
+            Ok(self.stage_changes(changes).await)
         };
         let check = |(cursor, old): (&Cursor, &Touched)| {
             let (block, cursor, old) = (self.block.clone(), cursor.clone(), old.clone());

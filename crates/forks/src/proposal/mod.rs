@@ -276,7 +276,7 @@ impl Sealed {
         let (base, trees, weight) = (proving.base, proving.trees.clone(), proving.weight);
         let job = Background::start(None, async move {
             let draft = proving.job.wait().await?;
-            tip.stage(&draft, &proving.trees).await;
+            tip.stage(&draft).await;
             Ok(draft)
         });
         layer.drafting = Arc::new(Drafting { base, trees, weight, job });

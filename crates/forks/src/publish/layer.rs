@@ -19,7 +19,8 @@ use forkwood_state::layer::write::TreeBody;
 use forkwood_state::record::{self, group_bytes, group_leaves, group_level, leaf_bytes};
 use forkwood_transfer::peers::{decode, encode};
 use forkwood_trees::{Code, Field, Result, TreeId, TreeKind, TreeState};
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -34,8 +35,8 @@ const RECENT_BLOCKS: u32 = 32;
 #[derive(Serialize, Deserialize)]
 struct Frames {
     groups_per_part: usize,
-    /// For each tree, how far each changed group is from the one before it.
-    gaps: Vec<Vec<u64>>,
+    /// For each tree, its count of keys, and how far each changed group is from the one before it.
+    gaps: Vec<(usize, Vec<u64>)>,
 }
 
 fn groups_per_part(trees: &[Arc<TreeChange>], relays: usize) -> usize {
@@ -46,7 +47,7 @@ fn groups_per_part(trees: &[Arc<TreeChange>], relays: usize) -> usize {
 pub(super) fn supply_frame(trees: &[Arc<TreeChange>], relays: usize) -> Supply {
     let gaps = |tree: &Arc<TreeChange>| {
         let gap = |last: &mut u64, &group: &u64| Some(group - std::mem::replace(last, group));
-        tree.frame.positions().iter().scan(0, gap).collect()
+        (tree.key_count(), tree.frame.positions().iter().scan(0, gap).collect())
     };
     let groups_per_part = groups_per_part(trees, relays);
     Supply::of_bytes(
@@ -174,35 +175,31 @@ pub(super) async fn fetch_layer(
         if groups_per_part == 0 || gaps.len() != trees.len() {
             return Err(malformed());
         }
-        let frame = |(tree, gaps): (TreeId, Vec<u64>)| {
-            let (kind, old_size, state) =
-                (view.block.hasher(tree).kind(), view.block.size(tree), trees[tree.at()]);
+        let frame = |(tree, (keys, gaps)): (TreeId, (usize, Vec<u64>))| {
+            let (kind, old_size) = (view.block.hasher(tree).kind(), view.block.size(tree));
+            let (state, groups) = (trees[tree.at()], gaps.len());
             let next = |last: &mut u64, gap: u64| {
                 *last += gap;
                 Some(*last)
             };
-            sched::run_by_cost(gaps.len(), move || {
-                Arc::new(Frame::new(
-                    kind,
-                    old_size,
-                    state,
-                    gaps.into_iter().scan(0, next).collect(),
-                ))
+            let positions = gaps.into_iter().scan(0, next);
+            sched::run_by_cost(groups, move || {
+                (tree, keys, Frame::new(kind, old_size, state, positions.collect()))
             })
         };
         let frames = join_all(view.block.forest.trees().zip(gaps).map(frame)).await;
-        let positions = frames.iter().map(|frame| frame.positions().to_vec()).collect();
-        let bodies = transfer.while_origin_answers(async {
-            let mut coming = coming.await?.into_iter();
-            let mut body = |(tree, frame): (TreeId, Arc<Frame>)| {
-                let parts =
-                    Vec::from_iter(frame.spans(groups_per_part).map(|span| (span, coming.next())));
-                assemble(view.block.bare.clone(), tree, frame, parts)
-            };
-            let bodies = Vec::from_iter(view.block.forest.trees().zip(frames).map(&mut body));
-            try_join_all(bodies).await.inspect(|_| timing.ended(Step::LayerFetched))
-        });
-        let draft = view.stage_as_made(&trees, positions, bodies).await?;
+        let mut coming = transfer.while_origin_answers(coming).await?.into_iter();
+        let body = |(tree, keys, frame): (TreeId, usize, Frame)| {
+            let parts =
+                Vec::from_iter(frame.spans(groups_per_part).map(|span| (span, coming.next())));
+            let plan = frame.plan(keys);
+            let body = assemble(view.block.bare.clone(), tree, frame.into(), parts);
+            (
+                plan,
+                transfer.while_origin_answers(body).inspect(|_| timing.ended(Step::LayerFetched)),
+            )
+        };
+        let draft = view.stage_as_made(frames.into_iter().map(body).collect()).await?;
         timing.ended(Step::LayerStaged);
         Ok(draft)
     };

@@ -210,7 +210,7 @@ impl Proving {
         let staging = async {
             let read = try_join_all(reading.iter().map(Background::wait)).await?;
             let changes = read.into_iter().map(|(_, change)| change).collect();
-            let draft = copy.stage_changes(&announcement.trees, changes).await;
+            let draft = copy.stage_changes(changes).await;
             timing.ended(Step::LayerStaged);
             Ok::<_, Error>(draft)
         };

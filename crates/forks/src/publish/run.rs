@@ -133,7 +133,7 @@ pub(super) async fn run(
     // The base may have been dropped meanwhile, so only the ways that were taken can tell.
     let is_proved = changes.iter().all(|(_, is_proved)| *is_proved);
     let changes = changes.into_iter().map(|(change, _)| change).collect();
-    let draft = Arc::new(Draft { is_proved, ..view.stage_changes(trees, changes).await });
+    let draft = Arc::new(Draft { is_proved, ..view.stage_changes(changes).await });
     publication.timing.ended(Step::LayerStaged);
     runs.fetch_add(1, Relaxed);
     Ok(draft)

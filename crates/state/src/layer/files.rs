@@ -1,6 +1,7 @@
 //! The directory of layer files, each named by its block's number.
 
-use super::{Layer, links, table::LayerTable};
+use super::write::{TreeBody, TreePlan, head_of};
+use super::{Layer, Section, links, table::LayerTable};
 use crate::names::SET_ASIDE;
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
@@ -42,6 +43,24 @@ pub struct StagedFile {
 impl StagedFile {
     pub fn layer(&self) -> &Arc<Layer> {
         &self.opened.as_ref().expect("installing a file consumes it").0
+    }
+
+    /// Writes one tree's keys, which is all that its key index reads.
+    pub fn write_keys(&self, tree: TreeId, body: &TreeBody) -> Result<()> {
+        let (file, section) = self.place_of(tree, body)?;
+        write_pieces(file, section.keys, &body.pieces[body.pieces.len() - 1..])
+    }
+
+    /// Writes the rest of that tree. The layer is whole once every tree has had both.
+    pub fn write_records(&self, tree: TreeId, body: &TreeBody) -> Result<()> {
+        let (file, section) = self.place_of(tree, body)?;
+        write_pieces(file, section.positions, &body.pieces[..body.pieces.len() - 1])
+    }
+
+    fn place_of(&self, tree: TreeId, body: &TreeBody) -> Result<(&File, &Section)> {
+        let (layer, file) = self.opened.as_ref().expect("installing a file consumes it");
+        let section = Some(&layer.sections[tree.at()]).filter(|it| it.counts == body.counts);
+        Ok((file, section.ok_or_else(|| Code::Corrupt.because("a layer differs from its plan"))?))
     }
 }
 
@@ -100,21 +119,24 @@ impl LayerFiles {
 
     /// The layer is durable once the file, and then the directory, are synced.
     pub fn write(&self, header: &Header, pieces: &[Bytes]) -> Result<(Arc<Layer>, File)> {
-        let (layer, file) = self.write_at(&self.path(header.number), pieces)?;
+        let (layer, file) = self.write_at(&self.path(header.number), &[(0, pieces)])?;
         layer.check_belongs_to(header).map(|()| (Arc::new(layer), file))
     }
 
-    /// Writes a layer that may become that of block `number`. If it does not, another program may get
-    /// its room, so none of that comes from a reserve.
+    /// Begins a layer that may become that of block `number`, with its head and its `links`. If it
+    /// does not, another program may get its room, so none of that comes from a reserve.
     pub fn stage(
         &self,
-        number: BlockNumber,
-        pieces: &[Bytes],
+        (number, parent): (BlockNumber, BlockNumber),
+        trees: &[TreePlan],
+        links: &[Bytes],
         place: Arc<OwnedSemaphorePermit>,
     ) -> Result<StagedFile> {
         let path = self.dir.join(format!("{number}.staged-{:x}", rand::random::<u64>()));
+        let head = head_of(number, parent, trees.iter().map(|tree| tree.counts).collect());
+        let links_at = Layer::parse_head(head.clone())?.body_bytes;
         let files = Self::at(&self.disk.without_reserves(), &self.dir);
-        let (layer, file) = files.write_at(&path, pieces)?;
+        let (layer, file) = files.write_at(&path, &[(0, &[head]), (links_at, links)])?;
         let opened = Some((Arc::new(layer), file));
         Ok(StagedFile { number, disk: self.disk.clone(), path, opened, place })
     }
@@ -126,12 +148,11 @@ impl LayerFiles {
         Ok(staged.opened.take().expect("it was there just now"))
     }
 
-    fn write_at(&self, path: &Path, pieces: &[Bytes]) -> Result<(Layer, File)> {
+    /// Each of `runs` is some pieces, and where they start.
+    fn write_at(&self, path: &Path, runs: &[(usize, &[Bytes])]) -> Result<(Layer, File)> {
         let write = || {
             let file = self.disk.create(path)?;
-            pieces.iter().try_fold(0, |offset, piece| {
-                file.write_at(piece, offset).map(|()| offset + piece.len() as u64)
-            })?;
+            runs.iter().try_for_each(|&(start, pieces)| write_pieces(&file, start, pieces))?;
             Ok((map(&file)?, file))
         };
         // Half a layer would keep a full disk full.
@@ -238,6 +259,12 @@ impl LayerFiles {
     fn path(&self, block: BlockNumber) -> PathBuf {
         self.dir.join(block.to_string())
     }
+}
+
+fn write_pieces(file: &File, start: usize, pieces: &[Bytes]) -> Result<()> {
+    let write =
+        |offset, piece: &Bytes| file.write_at(piece, offset).map(|()| offset + piece.len() as u64);
+    Ok(pieces.iter().try_fold(start as u64, write).map(drop)?)
 }
 
 fn map(file: &File) -> Result<Layer> {

@@ -2,7 +2,7 @@
 //!
 //! The parts do not depend on each other, so they are made on many cores, and sent as they are made.
 
-use super::write::{TreeBody, push_checksum};
+use super::write::{TreeBody, TreePlan, push_checksum};
 use super::{Counts, KEY_BYTES, levels};
 use crate::record::{self, Group, Mask, NODE_BYTES, NodeAt};
 use bytes::Bytes;
@@ -45,6 +45,12 @@ impl Frame {
 
     pub fn positions(&self) -> &[u64] {
         &self.rows[0]
+    }
+
+    /// `keys` counts the new leaves that are not padding.
+    pub fn plan(&self, keys: usize) -> TreePlan {
+        let counts = Counts { keys: count(keys), ..self.counts };
+        TreePlan { counts, positions: self.positions().to_vec() }
     }
 
     /// The places of the groups, cut into runs of at most this many.

@@ -47,7 +47,7 @@ struct Head {
     trees: Vec<Counts>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Counts {
     kind: TreeKind,
     state: TreeState,

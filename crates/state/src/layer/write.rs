@@ -2,19 +2,47 @@
 
 use super::frame::Frame;
 use super::links::RECORD_BYTES as LINK_BYTES;
-use super::{Counts, Head, MAGIC, PREAMBLE_BYTES, VERSION, levels};
-use crate::record::{self, CHECKSUM_BYTES};
+use super::{Counts, Head, KEY_BYTES, MAGIC, PREAMBLE_BYTES, VERSION, levels};
+use crate::record::{self, CHECKSUM_BYTES, NODE_BYTES};
 use bytes::Bytes;
 use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, TreeKind, TreeState};
 
 /// One tree's part of a body. It does not depend on the block's number, so it can be made early.
+#[derive(Clone)]
 pub struct TreeBody {
     pub(super) counts: Counts,
     pub positions: Vec<u64>,
     /// In a map whose body was made here, the hashes that those groups' leaves had in the parent.
     /// A [merge](TreeBody::merge) tells by them that a later layer wrote a group back as it was.
     pub old_hashes: Vec<Field>,
+    /// The last has the keys.
     pub(super) pieces: Vec<Bytes>,
+}
+
+/// What is known of a tree's body before its records: enough to lay out a layer's file, and to link it.
+pub struct TreePlan {
+    pub(super) counts: Counts,
+    pub positions: Vec<u64>,
+}
+
+impl TreePlan {
+    /// What the body takes in a layer's file, with its links.
+    pub fn disk_bytes(&self) -> u64 {
+        self.counts.disk_bytes()
+    }
+
+    pub fn state(&self) -> TreeState {
+        self.counts.state
+    }
+}
+
+impl Counts {
+    fn disk_bytes(&self) -> u64 {
+        let [groups, nodes, keys] = [self.groups, self.nodes, self.keys].map(|it| it as usize);
+        let records = groups * (8 + record::group_bytes(self.kind)) + nodes * NODE_BYTES;
+        let links = nodes.saturating_sub(groups) + 1;
+        (CHECKSUM_BYTES + records + keys * KEY_BYTES + links * LINK_BYTES) as u64
+    }
 }
 
 impl TreeBody {
@@ -46,8 +74,11 @@ impl TreeBody {
 
     /// What it takes in a layer's file, with its links.
     pub fn disk_bytes(&self) -> u64 {
-        let links = self.counts.nodes.saturating_sub(self.counts.groups) as usize + 1;
-        (self.pieces.iter().map(Bytes::len).sum::<usize>() + links * LINK_BYTES) as u64
+        self.counts.disk_bytes()
+    }
+
+    pub fn plan(&self) -> TreePlan {
+        TreePlan { counts: self.counts, positions: self.positions.clone() }
     }
 
     /// The tree's size before the layer, and its state after.
@@ -62,16 +93,19 @@ pub fn body(header: &Header, trees: &[TreeBody]) -> Vec<Bytes> {
 }
 
 pub fn body_of(number: BlockNumber, parent: BlockNumber, trees: &[TreeBody]) -> Vec<Bytes> {
-    let counts = trees.iter().map(|tree| tree.counts).collect();
-    let head = Head { number, parent, trees: counts };
+    let head = head_of(number, parent, trees.iter().map(|tree| tree.counts).collect());
+    [head].into_iter().chain(trees.iter().flat_map(|tree| tree.pieces.iter().cloned())).collect()
+}
+
+pub(super) fn head_of(number: BlockNumber, parent: BlockNumber, trees: Vec<Counts>) -> Bytes {
+    let head = Head { number, parent, trees };
     let head = postcard::to_stdvec(&head).expect("a head is plain data");
     let length = (head.len() + CHECKSUM_BYTES) as u32;
     let mut start = [&MAGIC[..], &VERSION.to_le_bytes(), &length.to_le_bytes()].concat();
     debug_assert_eq!(start.len(), PREAMBLE_BYTES);
     start.extend(head);
     push_checksum(&mut start, 0, 0);
-    let pieces = trees.iter().flat_map(|tree| tree.pieces.iter().cloned());
-    [start.into()].into_iter().chain(pieces).collect()
+    start.into()
 }
 
 /// Seals the record that starts at `start` and runs to the end of `bytes`.

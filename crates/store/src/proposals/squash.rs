@@ -198,10 +198,9 @@ impl Inner {
         merged: impl Future<Output = Result<Arc<Draft>>> + Send + 'static,
     ) -> Option<Arc<Prepared>> {
         let tip = self.view(None).ok().filter(|tip| tip.block.header.number == *base)?;
-        let states = trees.clone();
         let job = Background::start(None, async move {
             let draft = merged.await?;
-            tip.stage(&draft, &states).await;
+            tip.stage(&draft).await;
             Ok(draft)
         });
         let prepared = Arc::new(Prepared { base: *base, trees: trees.clone(), job });

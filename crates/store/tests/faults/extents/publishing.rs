@@ -4,6 +4,7 @@ use super::Site;
 use crate::history::History;
 use crate::net::eventually;
 use bytes::Bytes;
+use forkwood_store::layer::Layer;
 use forkwood_store::peers::publication::Content;
 use forkwood_store::peers::{Lane, Request, decode};
 use forkwood_store::{Command, Fork, NoPeers, Options, Owner, Store};
@@ -52,7 +53,10 @@ impl Site {
     async fn until_all_have_staged(&self) {
         for id in self.stores.keys() {
             let layers = self.dirs[id].path().join("layers");
-            let is_staged = |name: std::fs::DirEntry| name.path().extension().is_some();
+            let is_whole = |bytes: Vec<u8>| Layer::parse_checked(bytes.into()).is_ok();
+            let is_staged = |name: std::fs::DirEntry| {
+                name.path().extension().is_some() && std::fs::read(name.path()).is_ok_and(is_whole)
+            };
             let has_staged = async || std::fs::read_dir(&layers).unwrap().flatten().any(is_staged);
             eventually("it has staged the layer", has_staged).await;
         }
