@@ -8,9 +8,10 @@
 
 use super::beat::Beat;
 use super::connection::RoundSize;
+use super::lateness::Lateness;
 use super::line::{Exchange, Line};
 use super::message;
-use super::pace::{Lateness, Pace};
+use super::pace::Pace;
 use super::round::{Errand, Round};
 use super::turns::Turns;
 use bytes::Bytes;
@@ -36,6 +37,9 @@ const MIN_ALLOWANCES: [Duration; 2] = [Duration::from_millis(4), Duration::from_
 const MAX_ALLOWANCE: Duration = Duration::from_secs(1);
 /// A holder whose reply was of no use is asked last for this long.
 const FAILURE_PENALTY: Duration = Duration::from_secs(1);
+/// One that took twice too long over a large message gets no large round for this long, if another
+/// copy can take it. Trials would cost too much, so this is all that is known of its disk.
+const BULK_PENALTY: Duration = Duration::from_secs(20);
 /// A holder counts as down once it has answered nothing for this long after a reply was due.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -44,12 +48,13 @@ pub(super) struct Wire {
     exchange: Exchange,
     chain: Arc<RwLock<Chain>>,
     beat: Mutex<Beat<(Arc<Batcher>, Queued)>>,
-    lateness: Mutex<Lateness>,
+    /// For small messages, and for large ones.
+    lateness: [Mutex<Lateness>; 2],
 }
 
 impl Wire {
     pub fn new(exchange: Exchange, chain: Arc<RwLock<Chain>>) -> Self {
-        Self { exchange, chain, beat: Mutex::default(), lateness: Mutex::default() }
+        Self { exchange, chain, beat: Mutex::default(), lateness: <_>::default() }
     }
 
     /// Whether rounds are so few that more messages would delay none of them.
@@ -158,8 +163,7 @@ struct State {
     failed_at: Option<Instant>,
     replied_at: Option<Instant>,
     pace: Pace,
-    /// When a small message's reply is [late](Lateness), once its holder's pace is known.
-    late_after: Option<Duration>,
+    slow_in_bulk_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -169,6 +173,8 @@ struct Queue {
     sent_at: Vec<Instant>,
     /// A moving average over its messages.
     round_trip: Duration,
+    /// When a reply is [late](Lateness), once that is known.
+    late_after: Option<Duration>,
 }
 
 /// A round, what one holder is to answer for, and since when.
@@ -191,7 +197,27 @@ impl State {
 
     /// The wait before another copy is asked too.
     fn hedge_delay(&self, lane: usize) -> Duration {
-        self.late_after.filter(|_| lane == 0).unwrap_or(MAX_ALLOWANCE).min(self.allowance(lane))
+        self.queues[lane].late_after.unwrap_or(MAX_ALLOWANCE).min(self.allowance(lane))
+    }
+
+    fn note_reply(
+        &mut self,
+        lane: usize,
+        took: Duration,
+        lateness: &Mutex<Lateness>,
+        now: Instant,
+    ) {
+        // One stall says little about the next message.
+        let most = 2 * self.allowance(lane);
+        let queue = &mut self.queues[lane];
+        queue.round_trip = (queue.round_trip * 7 + took.min(most)) / 8;
+        self.replied_at = Some(now);
+        if lane == 0 {
+            let typical = self.pace.note(took, now);
+            queue.late_after = typical.map(|typical| lateness.lock().of_small(took, typical));
+        } else if took > 2 * *queue.late_after.insert(lateness.lock().of_large(took)) {
+            self.slow_in_bulk_at = Some(now);
+        }
     }
 
     /// The deadlines of the oldest message in flight, as if it had left no earlier than `since`.
@@ -281,16 +307,7 @@ impl Batcher {
         let mut state = self.state.lock();
         state.failed_at = (!is_of_use).then_some(now);
         if reply.is_ok() {
-            // One stall says little about the next message.
-            let round_trip = (now - sent_at).min(2 * state.allowance(lane));
-            let average = &mut state.queues[lane].round_trip;
-            *average = (*average * 7 + round_trip) / 8;
-            state.replied_at = Some(now);
-            if lane == 0 {
-                state.pace.note(now - sent_at, now);
-                let typical = state.pace.typical(now);
-                state.late_after = typical.map(|it| wire.lateness.lock().note(now - sent_at, it));
-            }
+            state.note_reply(lane, now - sent_at, &wire.lateness[lane], now);
         }
         let queue = &mut state.queues[lane];
         let at = queue.sent_at.iter().position(|&at| at == sent_at);
@@ -311,6 +328,10 @@ impl Batcher {
 
     pub fn pace(&self) -> MappedMutexGuard<'_, Pace> {
         MutexGuard::map(self.state.lock(), |state| &mut state.pace)
+    }
+
+    pub fn is_slow_in_bulk(&self, now: Instant) -> bool {
+        self.state.lock().slow_in_bulk_at.is_some_and(|at| now < at + BULK_PENALTY)
     }
 
     pub fn health(&self, now: Instant) -> Health {

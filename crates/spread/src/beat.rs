@@ -16,8 +16,9 @@ const LOAD_FLIGHTS: u32 = 8;
 const LEAST_LOAD: f64 = 3.25;
 /// Below this one a second copy may be asked too.
 const CALM_LOAD: f64 = 2.0;
-/// The share of the load that makes a beat. It gives each validator's request about four beats.
-const BEAT_SHARE: f64 = 0.6;
+/// The share of the load that makes a beat. From 0.6 to 0.9 the slowest validator is about as
+/// quick, and the messages fall by a tenth (journal/the-beat.md).
+const BEAT_SHARE: f64 = 0.75;
 /// A round waits for half a flight at most, and never longer than this however slow the holders.
 const LONGEST_WAIT: Duration = Duration::from_millis(4);
 
@@ -142,7 +143,10 @@ mod tests {
     fn a_crowd_shares_beats_and_hardly_waits_even_on_one_connection() {
         for client_of in [|it| it, |_| 7] as [fn(usize) -> usize; 2] {
             let (waits, sharing) = run(&[3000; 16], client_of);
-            assert!(sharing > 3.5 && waits.iter().all(|&us| us < 800), "{waits:?} {sharing}");
+            assert!(
+                sharing > 3.5 && waits.iter().all(|&us| us < FLIGHT_US / 3),
+                "{waits:?} {sharing}"
+            );
         }
     }
 

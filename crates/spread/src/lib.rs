@@ -15,6 +15,7 @@ mod message;
 mod batcher;
 mod beat;
 mod laggards;
+mod lateness;
 mod pace;
 mod read;
 mod reader;

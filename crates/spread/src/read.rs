@@ -142,7 +142,7 @@ impl Asking<'_> {
         let worst = if self.effort == Effort::Insist { Health::Down } else { Health::Doubtful };
         let earlier = Vec::from_iter(self.asked.iter().map(|asked| asked.batcher.holder));
         let now = Instant::now();
-        let mut chosen = self.routes.choose(parts, &earlier, worst, now);
+        let mut chosen = self.routes.choose(parts, &earlier, worst, is_large(self.round), now);
         if earlier.is_empty() && !is_large(self.round) {
             self.routes.add_seconds(&mut chosen, self.wire.is_calm(now), now);
         }

@@ -1,6 +1,6 @@
 //! Which holders to ask for which parts: the first that is well, and then the others.
 //!
-//! A holder is slow only beside its *rivals*, the next two copies of its parts. So what
+//! A holder is slow only beside its *rivals*, the next four copies of its parts. So what
 //! delays all alike moves nothing, and the servers of different copies turn to different ones.
 
 #[cfg(test)]
@@ -14,7 +14,7 @@ use forkwood_trees::ServerId;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-const RIVALS: usize = 2;
+const RIVALS: usize = 4;
 
 pub(super) struct Routes {
     pub cut: Cut,
@@ -56,10 +56,13 @@ impl Routes {
         parts: &PartSet,
         asked: &[ServerId],
         worst: Health,
+        is_large: bool,
         now: Instant,
     ) -> Chosen<'_> {
         let (mut left, is_new) = (parts.clone(), |it: &Holder| !asked.contains(&it.batcher.holder));
-        let is_well = |at, it: &Holder| is_new(it) && it.is_sound(now) && !self.is_slow(at, now);
+        let is_slow =
+            |at, it: &Holder| self.is_slow(at, now) || is_large && it.batcher.is_slow_in_bulk(now);
+        let is_well = |at, it: &Holder| is_new(it) && it.is_sound(now) && !is_slow(at, it);
         let mut chosen = self.cover(&mut left, is_well);
         let healths = [Health::Sound, Health::Doubtful, Health::Down];
         for health in healths.into_iter().filter(|&health| health <= worst) {
@@ -75,9 +78,10 @@ impl Routes {
         let (mut tried, mut twinned) = (<[PartSet; RIVALS]>::default(), PartSet::default());
         for (batcher, errand) in &*chosen {
             let mut pace = batcher.pace();
-            let wanted = match pace.take_trial(now) {
+            let has_twin = is_calm && pace.is_worth_a_twin();
+            let wanted = match pace.take_trial(has_twin, now) {
                 Some(turn) => &mut tried[turn % RIVALS],
-                None if is_calm && pace.is_worth_a_twin() => &mut twinned,
+                None if has_twin => &mut twinned,
                 None => continue,
             };
             *wanted = wanted.union(&errand.parts);
@@ -85,7 +89,9 @@ impl Routes {
         let is_free =
             |chosen: &Chosen, it: &Holder| !it.is_silent && !has(chosen, it) && it.is_sound(now);
         for (nth, parts) in tried.iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
-            let second = self.copies(parts, |_, it| is_free(chosen, it)).take(nth + 1).last();
+            let others = self.copies(parts, |_, it| is_free(chosen, it));
+            let mut others = Vec::from_iter(others.take(nth + 1));
+            let second = nth.checked_rem(others.len()).map(|at| others.swap_remove(at));
             chosen.extend(second.into_iter().flatten());
         }
         for may_be_slow in [false, true] {
@@ -103,7 +109,7 @@ impl Routes {
             let later = self.copies(&holder.parts, |at, _| at > place).take(RIVALS);
             later.map(|copy| copy.into_iter().map(|(it, _)| it.clone()).collect()).collect()
         });
-        let beats_it = |it: &Arc<Batcher>| it.pace().typical(now).is_some_and(|it| it < to_beat);
+        let beats_it = |it: &Arc<Batcher>| it.pace().mean(now).is_some_and(|it| it < to_beat);
         rivals.iter().any(|rival| rival.iter().all(beats_it))
     }
 

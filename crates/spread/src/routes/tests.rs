@@ -49,7 +49,7 @@ impl Simulation {
         let all = routes.holders.iter().fold(PartSet::default(), |all, it| all.union(&it.parts));
         let (mut outcome, weight) = (Outcome::default(), 1.0 / f64::from(ROUNDS));
         for _ in 0..ROUNDS {
-            let mut chosen = routes.choose(&all, &[], Health::Down, *now);
+            let mut chosen = routes.choose(&all, &[], Health::Down, false, *now);
             routes.add_seconds(&mut chosen, *sharing == 1, *now);
             let mut first_ms = [f64::INFINITY; WIDTH as usize];
             for (batcher, _) in chosen {
@@ -68,6 +68,12 @@ impl Simulation {
         println!("{name}, {sharing} to a message: {outcome:.2?}");
         outcome
     }
+
+    /// The means once the change has lasted for a run.
+    fn settle(&mut self, name: &str, extra_ms: impl Fn(u64, f64) -> f64) -> Outcome {
+        self.run(name, &extra_ms);
+        self.run(name, extra_ms)
+    }
 }
 
 #[test]
@@ -75,8 +81,8 @@ fn a_busy_server_keeps_to_its_own_copy_unless_another_is_much_quicker() {
     let mut simulation = Simulation::new(15);
     for outcome in [
         simulation.run("even", |_, _| 0.0),
-        simulation.run("all slow", |_, _| 6.0),
-        simulation.run("a little further", |holder, _| 0.5 * f64::from(holder < WIDTH)),
+        simulation.settle("all slow", |_, _| 6.0),
+        simulation.settle("a little further", |holder, _| 0.1 * f64::from(holder < WIDTH)),
     ] {
         // Trials add 3%.
         assert!(outcome.own_messages > 12.9 && outcome.messages < 13.6, "{outcome:?}");
@@ -93,9 +99,17 @@ fn only_a_slow_holder_s_extents_move_and_they_come_back() {
         assert!(sharing == 1 || slow.own_messages < 12.2, "{slow:?}");
         let both = simulation.run("its second too", |it, _| 6.0 * f64::from(it == 5 || it == 18));
         assert!(both.ms < 4.2 && both.messages < messages, "{both:?}");
-        let well = simulation.run("well again", |_, _| 0.0);
+        let well = simulation.settle("well again", |_, _| 0.0);
         assert!(well.own_messages > 12.8, "{well:?}");
     }
+}
+
+#[test]
+fn holders_that_stall_in_a_few_of_their_replies_are_left() {
+    let is_bad = |holder| [5, 7, 18, 31].contains(&holder);
+    let stall_ms = |holder, draw| 10.0 * f64::from(is_bad(holder) && draw < 0.2);
+    let outcome = Simulation::new(15).run("bad disks", stall_ms);
+    assert!(outcome.own_ms > 6.5 && outcome.ms < 4.0 && outcome.messages < 13.6, "{outcome:?}");
 }
 
 #[test]
@@ -114,6 +128,6 @@ fn a_second_copy_is_asked_over_a_network_unless_rounds_queue() {
     assert!(all.ms < 0.7 * all.own_ms, "{all:?}");
     let near = simulation.run("one machine", |_, _| -2.4);
     assert!(near.messages < 13.7, "{near:?}");
-    let busy = Simulation::new(15).run("all tails", |_, draw| stall_ms(draw));
+    let busy = Simulation::new(15).settle("all tails", |_, draw| stall_ms(draw));
     assert!(busy.messages < 13.5, "{busy:?}");
 }

@@ -315,3 +315,24 @@ async fn holders_filter_absent_values_and_find_those_that_each_fold_brings() {
     }
     site.end().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_that_is_always_slow_over_long_lists_loses_them_to_the_next_copy() {
+    let history = History::new(67, 30_000, 0, 1, Field::from_noise).await;
+    let site = Site::with_copies(history, 12, &[3, 4]).await;
+    let to_slow = Arc::new(AtomicU64::new(0));
+    let counted = to_slow.clone();
+    *site.fleet.net.hook.lock() = Some(Arc::new(move |holder, _| {
+        counted.fetch_add(u64::from(holder.0 == 3), Relaxed);
+        sleep(Duration::from_millis(if holder.0 == 3 { 600 } else { 0 })).map(Ok).boxed()
+    }));
+    for list in 0..12 {
+        let keys = Vec::from_iter((0..500).map(|n| Field::from_noise(5_000_000 + 500 * list + n)));
+        let ops = [Op::from(Read::Values { tree: TreeId::NULLIFIERS, keys })];
+        let expected = site.history.reference.fork(None).unwrap().run(&ops).await;
+        assert_eq!(site.stores[&BARE].fork(None).unwrap().run(&ops).await, expected);
+        sleep(Duration::from_millis(350)).await;
+    }
+    assert!((1..=2).contains(&to_slow.load(Relaxed)), "{to_slow:?} messages");
+    site.end().await;
+}
