@@ -53,11 +53,11 @@ test('a slow server is left unless the others are further than it is slow', () =
   }
 });
 
-test('a slow server on this machine is left only if that pays for the round trip', () => {
+test('a slow server on this machine is left only once it is of no use', () => {
   for (const [slowByUs, first] of [
     [2000, 0],
-    [5000, 0],
-    [5100, 1],
+    [29_000, 0],
+    [30_000, 1],
   ] as const) {
     const links = linksAt([0.05, 2.5], 0);
     Object.assign(links[0] as Link, { slowByUs }).distance.isLocal = true;

@@ -5,7 +5,7 @@
 //! A fork that builds wants cores of its own, so it goes round a few other servers, nearest first,
 //! with a limit on how busy they may be, which it raises until one takes it. The server checks the
 //! limit as it counts the fork, which holds even when all builders ask at once. Either kind goes to
-//! a server on its own machine first, and keeps off a slow one.
+//! a server on its own machine first, and otherwise keeps off a slow one.
 
 use crate::{
     Client, Fork,

@@ -17,6 +17,8 @@ use std::{
 
 /// A validator that holds its last forks keeps its server, and a fleet in one process spreads.
 const FORKS_KEPT_TOGETHER: usize = 4;
+/// Nine seconds on a chain of 296 requests.
+const USELESS_SLOW_BY: Duration = Duration::from_millis(30);
 const CROWDED_LIFE: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
@@ -137,8 +139,13 @@ impl Link {
             Purpose::Build => is_for_validators,
             Purpose::Call | Purpose::Beside(_) | Purpose::Admin | Purpose::Follow => false,
         };
-        // What makes a local server sluggish slows this client too, wherever its fork is.
-        (self.tier(), !self.is_local() || self.says_it_is_slow(), is_amiss)
+        (self.tier(), !self.is_own(), is_amiss)
+    }
+
+    /// What slows a server on this machine slows this client too, wherever its fork is. So it is
+    /// kept for as long as it is of any use.
+    fn is_own(&self) -> bool {
+        self.is_local() && self.slow_by() < USELESS_SLOW_BY
     }
 
     fn is_local(&self) -> bool {
@@ -147,15 +154,11 @@ impl Link {
 
     /// By its own word, or by what this client has seen.
     pub fn is_slow(&self) -> bool {
-        self.says_it_is_slow() || self.is_sluggish()
+        !self.slow_by().is_zero() || self.is_sluggish()
     }
 
-    /// To leave this machine costs each request a round trip, and about half of what slows its
-    /// server would go on slowing this client.
-    fn says_it_is_slow(&self) -> bool {
-        let slow_by = Duration::from_micros(self.health.slow_by_us.load(Relaxed).into());
-        let is_borne = || self.dialer.nearest_remote.lock().is_some_and(|it| slow_by <= 2 * it);
-        !(slow_by.is_zero() || self.is_local() && is_borne())
+    fn slow_by(&self) -> Duration {
+        Duration::from_micros(self.health.slow_by_us.load(Relaxed).into())
     }
 
     pub fn is_sluggish(&self) -> bool {
@@ -169,10 +172,6 @@ impl Link {
 
     pub fn note_round_trip(&self, round_trip: Duration) {
         self.nearness.lock().round_trip = Some(round_trip);
-        if !self.is_local() {
-            let nearest = &mut *self.dialer.nearest_remote.lock();
-            *nearest = Some(nearest.map_or(round_trip, |it| it.min(round_trip)));
-        }
     }
 
     pub fn note_crowded(&self) {
@@ -185,8 +184,7 @@ impl Link {
 
     /// The round trip, if it is known, with what a slow server adds to it.
     pub fn distance(&self) -> Option<Duration> {
-        let slow_by = Duration::from_micros(self.health.slow_by_us.load(Relaxed).into());
-        Some(self.nearness.lock().round_trip? + slow_by)
+        Some(self.nearness.lock().round_trip? + self.slow_by())
     }
 }
 
@@ -265,7 +263,7 @@ pub(crate) fn for_a_builder(mut links: Vec<Arc<Link>>, most: usize) -> Vec<Arc<L
     best.retain(is_in_reach);
     best.truncate(most);
     let may_stand_in = |link: &Arc<Link>| {
-        link.tier() == first.tier()
+        (link.tier(), link.is_own()) == (first.tier(), first.is_own())
             && class(link) != class(&first)
             && !link.is_slow()
             && is_in_reach(link)
@@ -370,15 +368,16 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_server_on_this_machine_is_left_only_if_that_pays_for_the_round_trip() {
-        for (slow_by_us, first) in [(2000, 1), (5000, 1), (5100, 0)] {
+    fn a_slow_server_on_this_machine_is_left_only_once_it_is_of_no_use() {
+        for (slow_by_us, first) in [(2000, 1), (29_000, 1), (30_000, 0)] {
             let mut links = links(&[2500], 0);
             let own = Link::new(Server { id: 1, ..Server::default() }, links[0].dialer.clone());
             own.is_local.set(true).unwrap();
             own.note_round_trip(Duration::from_micros(50));
             own.health.slow_by_us.store(slow_by_us, Relaxed);
             links.push(own);
-            assert_eq!(for_a_builder(links.clone(), 8)[0].server.id, first);
+            let offered = for_a_builder(links.clone(), 8).into_iter().map(|it| it.server.id);
+            assert_eq!(Vec::from_iter(offered), [first]);
             assert_eq!(firsts(&links, Purpose::Fork), [first]);
         }
     }

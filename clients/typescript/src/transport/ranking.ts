@@ -5,6 +5,11 @@ import type { Link } from './link.js';
 
 /** A validator that holds its last forks keeps its server, and a fleet in one process spreads. */
 const FORKS_KEPT_TOGETHER = 4;
+/**
+ * What slows a server on this machine slows this client too, wherever its fork is. So it is kept
+ * until it adds this to a request: nine seconds on a chain of 296.
+ */
+const USELESS_SLOW_BY_US = 30_000;
 
 /**
  * A validator's fork goes where validators gather, and a builder's to the other servers. Other
@@ -14,16 +19,11 @@ export type Purpose = 'validate' | 'build' | 'call';
 
 /** Sorts the links in place. The server `beside` comes first among those that are as sound. */
 export function rank(links: Link[], purpose: Purpose, beside?: number): Link[] {
-  const remote = links.filter((link) => !link.distance.isLocal);
-  const remoteMs = remote.flatMap((link) => link.distance.roundTripMs ?? []);
-  // To leave this machine costs each request a round trip, and about half of what slows its server
-  // would go on slowing this client.
-  const borneUs = remoteMs.length > 0 ? 2000 * Math.min(...remoteMs) : 0;
   const tier = (link: Link): number =>
     16 * Number(link.health.isShunned) +
     8 * Number(link.server.address !== link.settings.prefer) +
     4 * Number(!link.isOpen) +
-    2 * Number(!link.distance.isLocal || link.slowByUs > borneUs) +
+    2 * Number(!link.distance.isLocal || link.slowByUs >= USELESS_SLOW_BY_US) +
     Number(purpose === (link.isForValidators ? 'build' : 'validate'));
   const bestTier = Math.min(...links.map(tier));
   const distanceMs = (link: Link): number =>

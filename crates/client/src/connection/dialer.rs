@@ -40,8 +40,6 @@ pub(crate) struct Dialer {
     /// The newest that any server has told. Every call names it, and an older server refuses.
     membership: Arc<AtomicU64>,
     pub names: Names,
-    /// The least round trip to a server on another machine, if any has been measured.
-    pub nearest_remote: parking_lot::Mutex<Option<Duration>>,
     tls: Option<TlsConnector>,
 }
 
@@ -68,15 +66,8 @@ impl Dialer {
         let tls = tls.map(|tls| Arc::new(tls).into());
         let named = config.cluster.as_deref().map(wire::cluster_header);
         let cluster = named.map(OnceLock::from).unwrap_or_default();
-        let (membership, names, nearest_remote) = Default::default();
-        Ok(Arc::new(Self {
-            config: config.clone(),
-            cluster,
-            membership,
-            names,
-            nearest_remote,
-            tls,
-        }))
+        let (membership, names) = Default::default();
+        Ok(Arc::new(Self { config: config.clone(), cluster, membership, names, tls }))
     }
 
     pub fn membership(&self) -> u64 {
