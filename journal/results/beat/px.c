@@ -1,6 +1,7 @@
 // A delay line for many ports. Each line of stdin: FROM TO JITTER_US STALLED_PERMILLE SPELLS.
 // Each way takes 900 us and an exponential jitter. A port's machine stalls for that share of the time, for 1.1 ms
 // on average and one time in ten for 10. With SPELLS, it adds 1.5 ms each way for a second in every three.
+// With SPELLS of -1 it is a bad disk: for 200 ms in every five, at random, half of its packets take 10 ms more.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <math.h>
@@ -23,7 +24,7 @@ char *ip;
 struct sockaddr_in at(int p) { return (struct sockaddr_in){AF_INET, htons(p), {inet_addr(ip)}}; }
 void watch(int fd) { int one = 1; setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &one, 4); epoll_ctl(ep, EPOLL_CTL_ADD, fd, &(struct epoll_event){EPOLLIN, {.fd = fd}}); }
 double delayed(Port *p, double t) {
-  t += 900 + ex(p->jitter) + (p->spells && fmod(t / 1e6 + p->spells * 0.77, 3.1) < 1 ? 1500 : 0);
+  t += 900 + ex(p->jitter) + (p->spells < 0 && ((long)(t / 2e5) * 2654435761 + p->to * 40503) / 64 % 5 == 0 && drand48() < .5 ? ex(10000) : 0) + (p->spells > 0 && fmod(t / 1e6 + p->spells * 0.77, 3.1) < 1 ? 1500 : 0);
   while (p->share && p->until < t) { p->from = fmax(p->until, t - 1e6) + ex(2000 / p->share); p->until = p->from + ex(drand48() < .1 ? 10000 : 1100); }
   return p->share && p->from < t ? p->until : t;
 }
