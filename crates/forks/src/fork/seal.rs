@@ -49,6 +49,10 @@ impl Fork {
     /// [`Fork::seal`] on a client's share of the CPU.
     pub async fn seal_as(&mut self, share: &Share) -> Result<Proposal> {
         self.end_if_commit_is_unanswered();
+        // A proposal is read from its hashes.
+        let mut state = self.watcher.take()?;
+        state.view.needs_hashes = true;
+        self.watcher.put_back(state);
         let trees = self.roots(share).await.map_err(|error| self.lost().unwrap_or(error))?;
         let mut state = self.watcher.take()?;
         let sealed = state.seal(trees, &self.proposals, self.is_untrusted);

@@ -34,6 +34,8 @@ pub struct View {
     chain: Arc<RwLock<Chain>>,
     /// On a proposal, the committed block that its fork started from.
     pub(crate) anchor: Option<Arc<Header>>,
+    /// Whether a read of its roots must leave it hashed, and so cannot take those of a publication.
+    pub(crate) needs_hashes: bool,
 }
 
 /// How much a fork has changed, over all trees.
@@ -64,7 +66,7 @@ impl View {
     pub fn new(block: Arc<TrailedBlock>, chain: Arc<RwLock<Chain>>) -> Self {
         let cursors = block.forest.trees().map(|tree| Cursor::start(&block, tree)).collect();
         let anchor = block.pending.as_ref().map(|pending| pending.ground().header.clone());
-        Self { block, cursors, chain, anchor }
+        Self { block, cursors, chain, needs_hashes: false, anchor }
     }
 
     /// A view of another block of the same store.
@@ -84,7 +86,9 @@ impl View {
 
     /// Its roots if they are known with no hashing, as at the end of a block that has been proved.
     pub(crate) fn vouched_roots(&self) -> Option<Vec<TreeState>> {
-        self.cursors.iter().map(|cursor| cursor.vouched_state(&self.block)).collect()
+        let state =
+            |cursor: &Cursor| cursor.vouched_state(&self.block).filter(|_| !self.needs_hashes);
+        self.cursors.iter().map(state).collect()
     }
 
     /// The number that a commit on this view's block would get just now.

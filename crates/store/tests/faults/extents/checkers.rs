@@ -142,7 +142,13 @@ async fn validators_that_want_only_a_block_s_roots_get_them_with_no_siblings_sen
 
     let is_proof = |it: &Request| matches!(it, Request::Offer(_, Content::Proof(_)));
     assert!(!requests.lock().iter().any(|it| is_proof(&it.1)));
-    // A fork that goes on from there hashes what it needs.
+    // A fork that is sealed there, or goes on, hashes what it needs.
+    let (mut sealed, path) = (reader(store, 3), &in_short_requests()[3][1..]);
+    sealed.run(&second_block()).await;
+    sealed.seal().await.unwrap();
+    let expected = site.expected(&[&second_block()[..], path].concat()).await;
+    assert_eq!(sealed.run(path).await, expected[2..]);
+    drop(sealed);
     let more = [&second_block()[..], &in_short_requests()[3][1..], &[set(1..9, 6).into()]].concat();
     let more = [&more[..], &[Read::Roots.into()]].concat();
     assert_eq!(reader(store, 2).run(&more).await, site.expected(&more).await);
