@@ -145,6 +145,13 @@ def test_sub_blocks_are_squashed_into_one_block(client):
     assert client.at(execute(view).commit().number).values(MAP, [LARGE]) == [LARGE + 4]
 
 
+def test_a_validator_loads_a_list_by_its_name(client):
+    builder, validator = execute(client.view()), client.view()
+    validator.load_named(builder.publish_named_keys())
+    assert execute(validator).roots() == builder.roots()
+    assert builder.fetches.misses > 0 == validator.fetches.misses
+
+
 def test_a_builder_waits_for_the_next_tip_no_longer_than_it_said(client):
     assert client.tip_after(0, 10).number == 0
     block = client.fork().commit()

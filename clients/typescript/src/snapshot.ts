@@ -9,7 +9,7 @@ import { enqueue, type PendingOp, type Request } from './request.js';
 import type { CallOn } from './transport/cluster.js';
 import { encode } from './transport/codec.js';
 import { Unreachable } from './transport/failure.js';
-import { View } from './view.js';
+import { View, valuesFromWire } from './view.js';
 
 /** Gets a call to a server that can answer it. */
 export type Route = (call: CallOn<void>) => Promise<void>;
@@ -53,6 +53,23 @@ export class NamedView extends View {
     return this.route(async (link, maxLagMs) => {
       await link.unary('PublishKeys', [request], proto.Empty, maxLagMs);
     });
+  }
+
+  /** @internal A list that was published, if the server has it. */
+  async getKeys(tree: number, knownKeys: proto.KnownKeys): Promise<Field[] | undefined> {
+    const value = { tree, form: proto.Get_Form.SHARED_VALUES, knownKeys };
+    const request = encode(proto.ReadRequest, {
+      ...this.parent,
+      ops: [{ op: { $case: 'get', value } }],
+    });
+    let keys: Field[] | undefined;
+    await this.route(async (link, maxLagMs) => {
+      const { answers } = await link.unary('GetKeys', [request], proto.ReadResponse, maxLagMs);
+      const answer = answers[0]?.answer;
+      if (answer?.$case !== 'values' || answer.value.keysUnknown) return;
+      keys = valuesFromWire(answer.value, knownKeys.count).filter((key) => key !== undefined);
+    });
+    return keys;
   }
 
   /** @internal */

@@ -170,7 +170,10 @@ export function ofKind<Kind extends Answer['$case']>(
   return answer.value as AnswerOf<Kind>;
 }
 
-function valuesFromWire({ present, values }: proto.Values, keys: number): (Field | undefined)[] {
+export function valuesFromWire(
+  { present, values }: proto.Values,
+  keys: number,
+): (Field | undefined)[] {
   if (present.length !== keys) {
     throw new ForkwoodError('unavailable', "the server's answer does not fit the keys");
   }

@@ -84,3 +84,28 @@ test('a builder waits for the next tip no longer than it said', async () => {
   ]);
   assert.deepEqual([awaited, await direct.tipAfter(first.number, never)], [second, second]);
 });
+
+test('a validator loads a list by name from whichever server has it, or else nothing', async () => {
+  await commitSlots(10, 3);
+  const slots = Array.from({ length: 70_000 }, (_, n) => n);
+  await using builder = await ExecutorView.open(direct);
+  await builder.dryRun(slots, (state, n) => state.get(MAP, slot(n)));
+  for (const n of slots) await builder.get(MAP, slot(n));
+  const name = await builder.publishNamedKeys();
+  assert.equal(name.length, 2 * 37);
+
+  const missesWith = async (name: Uint8Array) => {
+    await using view = await ExecutorView.open(direct);
+    await view.loadNamed(name);
+    assert.deepEqual(await view.get(MAP, slot(0)), field(3));
+    assert.equal(await view.get(MAP, slot(69_999)), undefined);
+    return view.fetches.misses;
+  };
+  assert.equal(await missesWith(name), 0);
+  const half = Buffer.from(name);
+  half.writeUInt8(half.readUInt8(60) ^ 1, 60);
+  assert.equal(await missesWith(half), 1);
+  for (const wrong of [name.subarray(0, 30), Buffer.alloc(400, 255)]) {
+    assert.equal(await missesWith(wrong), 2);
+  }
+});

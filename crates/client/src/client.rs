@@ -194,12 +194,23 @@ impl Client {
         at: Parent,
         reads: Vec<Read>,
     ) -> Vec<Result<Answer>> {
+        self.read_by(wire::READ_PATH, purpose, at, reads).await
+    }
+
+    /// `path` is that of a call that takes and gives what `Read` does.
+    pub(crate) async fn read_by(
+        &self,
+        path: &'static str,
+        purpose: Purpose,
+        at: Parent,
+        reads: Vec<Read>,
+    ) -> Vec<Result<Answer>> {
         let mut requests = cut_into_requests(reads.into_iter().map(Op::Read).collect());
         let ask = |(ops, weight): (Vec<Op>, Weight)| async move {
             let asked = async {
                 weight.check()?;
                 let request = wire::encode_reads(at, &ops, weight.request_bytes);
-                let read = |turn| read_on(turn, request.clone(), ops.len());
+                let read = |turn| read_on(turn, path, request.clone(), ops.len());
                 self.on_first_with(Some(at), purpose, read).await
             };
             asked.await.unwrap_or_else(|error| vec![Err(error); ops.len()])
@@ -364,11 +375,12 @@ pub(crate) async fn unary<T: Message + Default>(
 
 async fn read_on(
     turn: Turn,
+    path: &str,
     request: bytes::Bytes,
     count: usize,
 ) -> Result<Vec<Result<Answer>>, Failure> {
     let connection = turn.connection().await?;
-    let response = connection.unary(wire::READ_PATH, request).await?;
+    let response = connection.unary(path, request).await?;
     match Response::decode(&response).map(|response| response.body) {
         Ok(ResponseBody::Answers { answers, .. }) if answers.len() == count => {
             // This server has lost its copy of a proposal during the read.

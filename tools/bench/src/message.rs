@@ -20,8 +20,11 @@ pub struct Round {
 pub struct Proposal {
     pub recipe: Recipe,
     pub roots: Vec<TreeState>,
-    /// The keys that the block's builder read, if it executed transfers.
+    /// The keys that the block's builder read, if it executed transfers and some validators have no
+    /// view of a fork.
     pub keys: KeyList,
+    /// Otherwise their name.
+    pub named_keys: Vec<u8>,
     /// The sealed proposal, in a run that works ahead.
     pub sealed: Option<Box<Pending>>,
     pub split: Box<Split>,

@@ -419,6 +419,11 @@ class View(Writer[_Mode]):
     @_waits
     def load(self, keys: _Keys) -> None:
         """Fetches a proposer's list of keys. A wrong list costs only time."""
+    def publish_named_keys(self) -> bytes:
+        """Like `publish_keys`, and gives only the list's name."""
+    @_waits
+    def load_named(self, name: bytes) -> None:
+        """Like `load`, for a list that the servers have under that name."""
     @_waits
     def publish(self) -> Roots:
         """Lets every client's forks share this one's work, and gives its roots."""

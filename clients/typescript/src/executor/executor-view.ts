@@ -16,6 +16,7 @@ import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
 import { Cache, type Value } from './cache.js';
 import { dryRun, type Execute } from './dry-run.js';
 import { knownOfBase } from './known.js';
+import { findKeys, nameOf } from './named-keys.js';
 import { Overlay, UNCERTAIN } from './overlay.js';
 import { fieldOf, type Key } from './packed.js';
 import { Parent } from './parent.js';
@@ -282,6 +283,23 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
     if (this.client.usesDigests) this.#expectPublished();
     const from = this.#writer.isDormant ? undefined : (this.#untilOpen ?? this.fork);
     return this.#base.load(from, keys, this.client.mayBuild);
+  }
+
+  /** `publishKeys` that gives only the list's name, for `loadNamed` in any client. */
+  async publishNamedKeys(): Promise<Buffer> {
+    return nameOf(this.genesis, this.publishKeys());
+  }
+
+  /**
+   * `load` for a list that was published by name, which takes one more round trip. If no server has
+   * it within about a second, or longer for a large one, it loads nothing.
+   */
+  async loadNamed(name: Uint8Array): Promise<void> {
+    if (!(name instanceof Uint8Array)) throw invalid("a key list's name is bytes");
+    const { parent, cache, fetches } = this.#base;
+    await parent.view.catch(() => {});
+    fetches.roundTrips += 1;
+    await this.load(await findKeys(this.client, this.fork, Buffer.from(name), cache.blockKeys));
   }
 
   #expectPublished(): void {

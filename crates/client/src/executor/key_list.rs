@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// A genesis has at most this many trees, and each tree's last read may be short.
-const MAX_SHORT_READS: usize = 64;
+pub(super) const MAX_SHORT_READS: usize = 64;
 
 type Form = fn(&Arc<[Field]>) -> SharedKeys;
 

@@ -16,6 +16,7 @@ mod key_list;
 mod keys_read;
 mod known;
 mod lists;
+mod named_keys;
 mod overlay;
 mod parent;
 mod proposals;

@@ -21,7 +21,7 @@ use crate::trail::{Cursor, TrailedBlock};
 use forkwood_sched::{Share, unless_reads_hang};
 use forkwood_state::chain::Chain;
 use forkwood_trees::{
-    Answer, BlockNumber, Code, Header, Read, Result, TreeId, TreeSpec, TreeState,
+    Answer, BlockNumber, Code, Field, Header, KeysDigest, Read, Result, TreeId, TreeSpec, TreeState,
 };
 use parking_lot::RwLock;
 use std::sync::Arc;
@@ -154,6 +154,12 @@ impl Snapshot {
     /// The block that the snapshot reads. For a proposal, the newest committed block under it.
     pub fn header(&self) -> &Arc<Header> {
         self.0.base()
+    }
+
+    /// The list with this digest, if a client has made it public for this block.
+    #[doc(hidden)]
+    pub async fn published_keys(&self, tree: TreeId, digest: KeysDigest) -> Option<Arc<[Field]>> {
+        self.0.shared_keys(tree, digest).await
     }
 
     /// Runs `reads` in batches, and gives one answer for each.

@@ -43,6 +43,8 @@ pub const FORK_PATH: &str = "/forkwood.v1.Forkwood/Fork";
 pub const READ_PATH: &str = "/forkwood.v1.Forkwood/Read";
 /// The HTTP/2 path of the call that makes a proposer's keys known to the validators' servers.
 pub const PUBLISH_KEYS_PATH: &str = "/forkwood.v1.Forkwood/PublishKeys";
+/// The path of the `GetKeys` call.
+pub const GET_KEYS_PATH: &str = "/forkwood.v1.Forkwood/GetKeys";
 /// On a request: refuse it if you have been behind for this long, as other servers may not be.
 pub const MAX_LAG_HEADER: &str = "forkwood-max-lag-ms";
 /// On a request: refuse it unless this is your cluster's name.

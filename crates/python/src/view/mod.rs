@@ -4,7 +4,7 @@ use crate::arguments::{self, Arg};
 use crate::context::{Context, IntoPython, Returned};
 use crate::errors::raise;
 use crate::open::Open;
-use crate::results::ByTree;
+use crate::results::{ByTree, Bytes};
 use crate::state::{Writable, Writer};
 use forkwood_client::ExecutorView;
 use forkwood_trees::{Field, Result};
@@ -114,6 +114,17 @@ impl View {
     fn publish_keys(&self, py: Python) -> Returned {
         let _runtime = self.context.waiter.enter()?;
         self.change(ExecutorView::try_publish_keys)?.into_python(py, &self.context)
+    }
+
+    fn publish_named_keys(&self, py: Python) -> Returned {
+        let _runtime = self.context.waiter.enter()?;
+        let name = self.change(ExecutorView::publish_named_keys)?;
+        Bytes(name).into_python(py, &self.context)
+    }
+
+    fn load_named(&self, py: Python, name: &[u8]) -> Returned {
+        let (view, name) = (self.with(Clone::clone)?, name.to_vec());
+        self.context.wait(py, async move { view.load_named(&name).map(Ok).await })
     }
 
     fn publish(&self, py: Python) -> Returned {

@@ -60,7 +60,9 @@ fn role_for(path: &str) -> Access {
         Some("WatchTip" | "Events" | "Changes" | "Status" | "Overview" | "FindHeader") => {
             Access::Reader
         }
-        Some("GetProposal" | "ReleaseProposal" | "PublishKeys" | "GetWitness") => Access::Reader,
+        Some("GetProposal" | "ReleaseProposal" | "PublishKeys" | "GetKeys" | "GetWitness") => {
+            Access::Reader
+        }
         Some("Pull") => Access::Mirror,
         Some(_) => Access::Admin,
         None if path.starts_with("/grpc.health.") || path.starts_with(REFLECTION_PATH) => {

@@ -7,11 +7,11 @@ use crate::{
 };
 use forkwood_replica::Role;
 use forkwood_store::{Owner, Snapshot};
-use forkwood_trees::{Parent, Read, Result, ServerId, SharedKeys};
-use futures::future::OptionFuture;
+use forkwood_trees::{Answer, Code, Parent, Read, Result, ServerId, SharedKeys};
+use futures::future::{OptionFuture, join_all};
 
 /// A list is about a megabyte, so the validators on any further servers send it themselves.
-const MAX_SERVERS_TOLD: usize = 16;
+const MAX_SERVERS_TOLD: usize = 32;
 
 pub(crate) fn is_list(read: &Read) -> bool {
     matches!(read, Read::SharedValues { keys: SharedKeys::Listed(_), .. })
@@ -34,6 +34,21 @@ pub(crate) async fn publish(
     let (_, answers) =
         tokio::join!(OptionFuture::from(elsewhere), snapshot.try_read_as(&caller.cpu, lists));
     answers?.into_iter().try_for_each(|answer| answer.map(drop))
+}
+
+/// Gives the lists that `reads` name, to whoever has their digests from a proposal.
+pub(crate) async fn get(snapshot: Snapshot, reads: Vec<Read>) -> Result<Vec<Result<Answer>>> {
+    let keys_of = async |read: &Read| {
+        let &Read::SharedValues { tree, keys: SharedKeys::Named(digest) } = read else {
+            let why = "`GetKeys` takes only `get` of SHARED_VALUES, with `known_keys`";
+            return Err(Code::InvalidArgument.because(why));
+        };
+        let keys = snapshot.published_keys(tree, digest).await;
+        Ok(keys.map_or(Answer::KeysUnknown, |it| {
+            Answer::Values(it.iter().copied().map(Some).collect())
+        }))
+    };
+    Ok(join_all(reads.iter().map(keys_of)).await)
 }
 
 fn others_to_tell(node: &Node) -> Vec<ServerId> {

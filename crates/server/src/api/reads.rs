@@ -1,5 +1,5 @@
 //! The `Read` call: reads at a block or a proposal. `PublishKeys` is one that other servers run too,
-//! and whose answers are not sent.
+//! and whose answers are not sent. `GetKeys` is one that gives those keys back.
 
 use crate::{
     admission::Reservation,
@@ -10,6 +10,7 @@ use crate::{
 };
 use forkwood_proto::wire::{self, Request, RequestBody, Response, ResponseBody};
 use forkwood_trees::{BlockNumber, Code, Op, Parent, Read, Result};
+use futures::FutureExt;
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -24,6 +25,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) enum ReadCall {
     Read,
     PublishKeys,
+    GetKeys,
     Witness,
 }
 
@@ -32,6 +34,7 @@ impl ReadCall {
         match path {
             wire::READ_PATH => Some(Self::Read),
             wire::PUBLISH_KEYS_PATH => Some(Self::PublishKeys),
+            wire::GET_KEYS_PATH => Some(Self::GetKeys),
             wire::WITNESS_PATH => Some(Self::Witness),
             _ => None,
         }
@@ -114,9 +117,13 @@ async fn answer(
         let empty = stream::encode(Response { seq: 0, body }, None, false, memory, place).await;
         return stream.send(empty.bytes, place.holder()).await.map_err(refusal);
     }
+    let answering = match call {
+        ReadCall::GetKeys => key_lists::get(snapshot, reads).boxed().left_future(),
+        _ => snapshot.try_read_as(&caller.cpu, reads).right_future(),
+    };
     let answers = tokio::select! {
         biased;
-        answers = snapshot.try_read_as(&caller.cpu, reads) => answers?,
+        answers = answering => answers?,
         redirect = node.until_better_read_elsewhere(max_lag) => return Err(redirect),
         () = stream.until_broken() => {
             node.counters.requests_stopped.fetch_add(1, Relaxed);

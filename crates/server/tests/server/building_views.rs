@@ -1,7 +1,7 @@
 //! What a view's builder does not wait for: a second search for its keys, or its last seal.
 
 use crate::support::*;
-use forkwood_client::{Client, ExecutorView, ViewOptions};
+use forkwood_client::{Client, ClientConfig, ExecutorView, ViewOptions};
 use forkwood_server::{HolderSettings, credentials::Access};
 use forkwood_trees::*;
 use std::time::Duration;
@@ -118,4 +118,46 @@ async fn a_builder_waits_for_the_next_tip_no_longer_than_it_said() {
     let (awaited, second) = tokio::join!(client.tip_after(first.number, never), commit);
     assert_eq!(awaited, Ok(second.clone()));
     assert_eq!(client.tip_after(first.number, never).await, Ok(second));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_loads_a_list_by_name_from_whichever_server_has_it_or_else_nothing() {
+    let cluster = Cluster::of(3).await;
+    let slots = Vec::from_iter(0..70_000);
+    commit_raised(&cluster.admin().await, &slots[..100]).await;
+    let build = async |client: &Client, slots: &[u64]| {
+        let view = ExecutorView::open(client, None).await.unwrap();
+        view.dry_run(slots, raise).await.unwrap();
+        for n in slots {
+            view.get(MAP, slot(*n)).await.unwrap();
+        }
+        view.publish_named_keys().unwrap()
+    };
+    let validate = async |server: usize, name: &[u8], slots: &[u64]| {
+        let config = cluster.client_config("validator", Access::Reader);
+        let prefer = Some(config.servers[server].clone());
+        let client = Client::connect(&ClientConfig { prefer, ..config }).await.unwrap();
+        let view = ExecutorView::open(&client, None).await.unwrap();
+        view.load_named(name).await;
+        for n in slots {
+            assert_eq!(view.get(MAP, slot(*n)).await, Ok((*n < 100).then_some(1.into())));
+        }
+        view.fetches().misses
+    };
+    let name = build(&cluster.client("builder", Access::Committer).await, &slots).await;
+    assert_eq!(name.len(), 2 * 37);
+    for server in 0..3 {
+        assert_eq!(validate(server, &name, &slots).await, 0);
+    }
+
+    // A reader's list is not passed on.
+    let alone = build(&cluster.client("reader", Access::Reader).await, &slots[90..110]).await;
+    for server in 0..3 {
+        assert_eq!(validate(server, &alone, &slots[90..110]).await, 0);
+    }
+    let mut unknown = alone.clone();
+    unknown[20] ^= 1;
+    for name in [&unknown[..], &alone[..30], &[], &[255; 400]] {
+        assert_eq!(validate(0, name, &slots[90..110]).await, 20);
+    }
 }

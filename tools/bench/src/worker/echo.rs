@@ -3,6 +3,7 @@
 
 use super::shared::Shared;
 use crate::fork::{AnyFork, ForkKind};
+use crate::message::Proposal;
 use crate::outcome::Kind;
 use crate::recipe::Recipe;
 use crate::transfers::State;
@@ -18,16 +19,27 @@ use tokio::time::Instant;
 /// One proposal and the requests for it, which the validators of a process share.
 pub struct Recording {
     recipe: Recipe,
-    pub keys: KeyList,
+    keys: KeyList,
+    name: Vec<u8>,
     named_keys: Vec<Op>,
     /// The block's match, and its write for a server that does not know that.
     writes: OnceCell<[Op; 2]>,
 }
 
 impl Recording {
-    pub fn new(recipe: Recipe, keys: KeyList) -> Arc<Self> {
+    pub fn new(proposal: &Proposal) -> Arc<Self> {
+        let (recipe, keys) = (proposal.recipe, proposal.keys.clone());
+        let name = proposal.named_keys.clone();
         let named_keys = reads_of(&keys, |keys| SharedKeys::Named(KeysDigest::of(keys)));
-        Arc::new(Self { recipe, keys, named_keys, writes: OnceCell::new() })
+        Arc::new(Self { recipe, keys, name, named_keys, writes: OnceCell::new() })
+    }
+
+    /// Loads the proposal's keys, in the form that it has them in.
+    pub async fn load(&self, view: &ExecutorView) {
+        match self.name.is_empty() {
+            true => view.load(&self.keys).await,
+            false => view.load_named(&self.name).await,
+        }
     }
 
     /// Sends what an executor's view would, and gives the roots. The first to come executes.

@@ -62,8 +62,7 @@ pub async fn execute(
             let (fork, chain) = (&*live.fork, shared.chain());
             let recipe = recipe_on(live.fork.base().number);
             let roots = if let AnyFork::View(view) = fork {
-                let keys = proposed.map(|proposed| &proposed.keys);
-                transfers::execute(shared, view, recipe, options, keys).await?
+                transfers::execute(shared, view, recipe, options, proposed).await?
             } else if let Some(proposed) = proposed.filter(|_| options.echoes) {
                 proposed.echo(shared, client, fork).await?
             } else {

@@ -149,7 +149,7 @@ impl Worker {
                         *self.shared.proposed_transfers.lock() = Some((recipe, transfers));
                     }
                     *self.shared.proposed_writes.lock() = Some(self.shared.writes(recipe));
-                    let recording = echo::Recording::new(recipe, proposal.keys.clone());
+                    let recording = echo::Recording::new(&proposal);
                     self.take_turns(round, Role::Validator, |turn| {
                         turn.validate(proposal.clone(), recording.clone())
                     });

@@ -51,10 +51,15 @@ impl Turn {
         }
 
         let has_roots = Instant::now();
-        let keys = match &*built.live.fork {
-            AnyFork::View(view) if workload.prefetch => view.publish_keys(),
-            _ => KeyList::default(),
-        };
+        let (mut keys, mut named_keys) = (KeyList::default(), Vec::new());
+        match &*built.live.fork {
+            AnyFork::View(_) if !workload.prefetch => {}
+            AnyFork::View(view) if workload.verify || workload.echo_share > 0.0 => {
+                keys = view.publish_keys();
+            }
+            AnyFork::View(view) => named_keys = view.publish_named_keys().unwrap_or_default(),
+            _ => {}
+        }
         let (recipe, roots) = (built.recipe, built.roots.clone());
         let mut sealed = None;
         while workload.ahead > 0 && sealed.is_none() {
@@ -70,7 +75,8 @@ impl Turn {
         }
         let (split, publishing) = (built.split(&self.client), has_roots.elapsed());
         let chain = *split;
-        let proposal = Proposal { recipe, roots, keys, split, publishing, sealed: sealed.clone() };
+        let proposal =
+            Proposal { recipe, roots, keys, named_keys, split, publishing, sealed: sealed.clone() };
         self.tell(Progress::Proposed(proposal)).await;
         self.finished(Kind::Build, &mut built, chain).await;
         self.agreed_racers().await;

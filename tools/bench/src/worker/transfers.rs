@@ -1,33 +1,33 @@
 //! Executing a block of transfers through the client's view of a fork.
 
-use super::{script::ExecutionOptions, shared::Shared};
+use super::{echo::Recording, script::ExecutionOptions, shared::Shared};
 use crate::outcome::{Kind, Outcome};
 use crate::transfers::{Block, State, Transfer};
 use crate::{Execution, recipe::Recipe, sample::Sample};
-use forkwood_client::{ExecutorView, KeyList};
+use forkwood_client::ExecutorView;
 use forkwood_trees::{Answer, Field, Read, Result, TreeId, TreeState};
 use futures::FutureExt;
 use std::{pin::pin, task::Poll};
 use tokio::time::Instant;
 
-/// `keys` are those of the proposal, for a validator. Gives the roots.
+/// A validator has what was `proposed`. Gives the roots.
 pub async fn execute(
     shared: &Shared,
     view: &ExecutorView,
     recipe: Recipe,
     options: ExecutionOptions,
-    keys: Option<&KeyList>,
+    proposed: Option<&Recording>,
 ) -> Result<Vec<TreeState>> {
     let block = shared.transfers(recipe);
     let mut state = Metered::new(shared, view.clone(), options.timed);
     let executed = async {
-        match keys {
+        match proposed {
             _ if !shared.workload.prefetch => {}
-            Some(keys) => state.request(view.load(keys).map(Ok)).await?,
+            Some(proposed) => state.request(proposed.load(view).map(Ok)).await?,
             None => state.dry_run(&block, &block.transfers).await?,
         }
         // A list has only the keys of its builder's transactions, if it has all of those.
-        let mut relies_on_list = shared.workload.prefetch && keys.is_some();
+        let mut relies_on_list = shared.workload.prefetch && proposed.is_some();
         for (at, transfer) in block.transfers.iter().enumerate() {
             if relies_on_list && view.fetches().misses > 0 {
                 state.dry_run(&block, &block.transfers[at..]).await?;
