@@ -23,6 +23,8 @@ use tokio::{
 const CHUNK_BYTES: usize = 32 << 10;
 /// The largest burst that passes a black hole. Heartbeats and questions are far smaller.
 const BLACK_HOLE_BYTES: usize = 4000;
+/// What a packet can carry through a tunnel, which is a little less than on Ethernet.
+const TUNNEL_BYTES: usize = 1400;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Party {
@@ -37,6 +39,12 @@ struct Conditions {
     replies_stalled: bool,
     /// A connection stalls at its first large request, as on a path that drops large packets.
     black_hole: bool,
+    /// Either way, a connection stalls at its first burst that needs a full packet.
+    loses_full_packets: bool,
+    /// A connection stalls if it was opened when this was lower.
+    forgotten: u64,
+    /// Goes up each time that connections are forgotten, and is not healed.
+    age: u64,
     /// How long each burst is on its way. A stall that begins meanwhile catches it.
     latency: Option<Duration>,
     /// For each connection and direction.
@@ -49,11 +57,16 @@ struct Conditions {
 
 impl Conditions {
     fn healed(&self) -> Self {
-        Self { cuts: self.cuts, target: self.target, ..Self::default() }
+        Self { cuts: self.cuts, age: self.age, target: self.target, ..Self::default() }
     }
 
     fn stall_request(&self, bytes: usize) -> bool {
         self.requests_stalled || self.black_hole && bytes > BLACK_HOLE_BYTES
+    }
+
+    /// For a connection that was opened under the conditions `then`.
+    fn stall_either_way(&self, then: &Self, bytes: usize) -> bool {
+        self.loses_full_packets && bytes > TUNNEL_BYTES || then.age < self.forgotten
     }
 }
 
@@ -191,6 +204,16 @@ impl Network {
         self.disturb(between, |link| link.black_hole = true);
     }
 
+    /// As a link with too small an MTU does.
+    pub fn lose_full_packets(&self, between: impl Fn(Party, Party) -> bool) {
+        self.disturb(between, |link| link.loses_full_packets = true);
+    }
+
+    /// Stalls the connections that are open now, as a firewall that has forgotten them does.
+    pub fn forget_connections(&self, between: impl Fn(Party, Party) -> bool) {
+        self.disturb(between, |link| (link.age, link.forgotten) = (link.age + 1, link.age + 1));
+    }
+
     pub fn delay(&self, between: impl Fn(Party, Party) -> bool, latency: Duration) {
         self.disturb(between, |link| link.latency = Some(latency));
     }
@@ -256,7 +279,8 @@ async fn relay(
     conditions: watch::Receiver<Conditions>,
     bytes: Arc<AtomicU64>,
 ) -> io::Result<()> {
-    let Conditions { cuts, target: Some(target), .. } = *conditions.borrow() else { return Ok(()) };
+    let then = *conditions.borrow();
+    let Conditions { cuts, target: Some(target), .. } = then else { return Ok(()) };
     let mut server = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     server.set_nodelay(true)?;
@@ -265,8 +289,8 @@ async fn relay(
     tokio::select! {
         biased;
         _ = watched.wait_for(|now| now.cuts != cuts) => Ok(()),
-        end = pump(from_caller, to_server, conditions.clone(), cuts, &bytes, Conditions::stall_request) => end,
-        end = pump(from_server, to_caller, conditions, cuts, &bytes, |now, _| now.replies_stalled) => end,
+        end = pump(from_caller, to_server, conditions.clone(), then, &bytes, Conditions::stall_request) => end,
+        end = pump(from_server, to_caller, conditions, then, &bytes, |now, _| now.replies_stalled) => end,
     }
 }
 
@@ -274,7 +298,7 @@ async fn pump(
     mut from: tcp::ReadHalf<'_>,
     mut to: tcp::WriteHalf<'_>,
     mut conditions: watch::Receiver<Conditions>,
-    cuts: u64,
+    then: Conditions,
     bytes: &AtomicU64,
     is_stalled: fn(&Conditions, usize) -> bool,
 ) -> io::Result<()> {
@@ -284,9 +308,10 @@ async fn pump(
         let length = from.read(&mut chunk).await.unwrap_or(0);
         let latency = conditions.borrow().latency;
         OptionFuture::from(latency.map(tokio::time::sleep)).await;
-        let now =
-            *conditions.wait_for(|now| !is_stalled(now, length)).await.map_err(io::Error::other)?;
-        if length == 0 || now.cuts != cuts {
+        let passes =
+            |now: &Conditions| !is_stalled(now, length) && !now.stall_either_way(&then, length);
+        let now = *conditions.wait_for(passes).await.map_err(io::Error::other)?;
+        if length == 0 || now.cuts != then.cuts {
             return Ok(());
         }
         if let Some(bytes_per_s) = now.bytes_per_s {

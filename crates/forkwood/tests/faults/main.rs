@@ -24,5 +24,6 @@ mod random_faults;
 mod rig;
 mod sending_on;
 mod set_apart;
+mod sick_links;
 mod simulated;
 mod slow_machines;

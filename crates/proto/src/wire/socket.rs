@@ -76,6 +76,17 @@ impl Counted {
         }
     }
 
+    /// The most that one packet carries. 0 if the system does not say.
+    pub fn segment_bytes(&self) -> usize {
+        #[cfg(target_os = "linux")]
+        if let Ok(bytes) =
+            nix::sys::socket::getsockopt(&self.tcp, nix::sys::socket::sockopt::TcpMaxSeg)
+        {
+            return bytes as usize;
+        }
+        0
+    }
+
     /// Breaks the connection once bytes have waited this long for the other end's kernel.
     pub fn give_up_after(&self, _wait: std::time::Duration) {
         #[cfg(target_os = "linux")]

@@ -1,5 +1,6 @@
 //! Opening connections to one peer, bare or for gRPC.
 
+use super::full_packets::PacketSize;
 use crate::schema::config::{AdmitPeer, Expulsion};
 use forkwood_proto::wire::{Counted, Names, Traffic, connect_to_any};
 use hyper_util::rt::TokioIo;
@@ -24,6 +25,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// TLS reads 4 KiB at a time, which would each be a system call.
 const READ_BYTES: usize = 32 << 10;
 
+/// A call whose request has arrived has no bytes out by which TCP could find the connection dead.
+const PING_AFTER: Duration = Duration::from_millis(500);
+
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
@@ -37,7 +41,8 @@ pub(super) struct Dialer {
     pub admit: Option<AdmitPeer>,
     pub traffic: Arc<Traffic>,
     /// See [`Counted::give_up_after`].
-    pub delivery_timeout: Option<Duration>,
+    pub delivery_timeout: Duration,
+    pub packet_size: Arc<PacketSize>,
 }
 
 impl Dialer {
@@ -45,7 +50,8 @@ impl Dialer {
         let addresses = self.names.look_up(&self.address).await?;
         let tcp = timeout(CONNECT_TIMEOUT, connect_to_any(addresses)).await??;
         let tcp = Counted::new(tcp, self.traffic)?;
-        self.delivery_timeout.inspect(|&wait| tcp.give_up_after(wait));
+        tcp.give_up_after(self.delivery_timeout);
+        self.packet_size.note(tcp.segment_bytes());
         let Some(tls) = self.tls else { return Ok(Box::new(tcp)) };
         let host = self.address.rsplit_once(':').map_or("", |(host, _)| host);
         let name = host.trim_matches(['[', ']']).to_owned().try_into().map_err(io::Error::other)?;
@@ -72,7 +78,7 @@ impl Dialer {
     /// It connects when it is first used, and again after a break, on the current runtime.
     pub fn channel(self) -> Result<Channel, tonic::transport::Error> {
         let endpoint = Endpoint::from_shared(format!("http://{}", self.address))?
-            .http2_keep_alive_interval(Duration::from_secs(5))
+            .http2_keep_alive_interval(PING_AFTER)
             .keep_alive_timeout(Duration::from_secs(20))
             .max_frame_size(256 << 10)
             .initial_stream_window_size(8 << 20)

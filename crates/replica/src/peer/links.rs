@@ -3,6 +3,7 @@
 use super::{
     ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request, VERSION,
     dial::Dialer,
+    full_packets::{PacketSize, pad, unpad},
     pieces,
     proto::{Envelope, peer_client::PeerClient},
     pull::{DISTANCE, Pieces, pull},
@@ -28,7 +29,7 @@ use std::{
         Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{runtime::Handle, sync::watch};
 use tokio_util::sync::CancellationToken;
@@ -54,7 +55,16 @@ struct Link {
     lanes: HashMap<Lane, Channel>,
     /// By [`RoundSize`]. Each comes with the founding that it was introduced with.
     bare: [Option<(Connection, Bytes)>; 2],
+    /// When each [`Way`] last carried [full packets](super::full_packets).
+    proved: [Option<Instant>; 2],
     cut: CancellationToken,
+}
+
+/// The connections that carry signs of life.
+#[derive(Clone, Copy)]
+enum Way {
+    Control,
+    Bare,
 }
 
 /// A server of either role or of both, as its peers see it.
@@ -91,6 +101,7 @@ pub struct Links {
     links: Mutex<HashMap<ServerId, Link>>,
     /// They outlast a link that is cut.
     names: Arc<Names>,
+    packet_size: Arc<PacketSize>,
     /// Peers to route around, with the reason.
     suspects: Mutex<BTreeMap<ServerId, String>>,
     pub sent_bytes: Arc<AtomicU64>,
@@ -114,6 +125,7 @@ impl Links {
             heard_of,
             links,
             names,
+            packet_size: Arc::default(),
             suspects,
             sent_bytes,
             own,
@@ -173,8 +185,41 @@ impl Links {
         if self.config.store.mirror {
             return self.fetch(to, lane, request, timeout).await?.bytes().await;
         }
+        let call = |body| self.send(to, lane, request, body, timeout);
+        match lane {
+            Lane::Control => self.with_full_packets(to, Way::Control, request, call).await,
+            _ => call(codec::encode(request).into()).await,
+        }
+    }
+
+    async fn with_full_packets<F: Future<Output = Result<Bytes>>>(
+        &self,
+        to: ServerId,
+        way: Way,
+        request: &Request,
+        call: impl FnOnce(Bytes) -> F,
+    ) -> Result<Bytes> {
+        let padding = self.packet_size.padding(self.link(to)?.proved[way as usize]);
+        let began = Instant::now();
+        let reply = call(pad(codec::encode(request).into(), padding)).await?;
+        if padding > 0
+            && let Some(link) = self.links.lock().get_mut(&to)
+        {
+            link.proved[way as usize] = link.proved[way as usize].max(Some(began));
+        }
+        unpad(reply, padding)
+    }
+
+    async fn send(
+        &self,
+        to: ServerId,
+        lane: Lane,
+        request: &Request,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes> {
         let (channel, cut) = self.channel(to, lane)?;
-        let mut first = self.envelope(to, request);
+        let mut first = self.envelope(to, body);
         let (bytes, mut pieces) = (first.body.len(), pieces(first.body));
         first.body = pieces.next().unwrap_or_default();
         let more = pieces.map(|body| Envelope { body, ..Envelope::default() });
@@ -222,7 +267,10 @@ impl Links {
         if self.config.store.mirror {
             return self.call_raw(to, Lane::Control, request, STORE_TIMEOUT).await;
         }
-        self.bare(to, RoundSize::Small)?.call(Recipient::Server, &codec::encode(request)).await
+        let call = |body: Bytes| async move {
+            self.bare(to, RoundSize::Small)?.call(Recipient::Server, &body).await
+        };
+        self.with_full_packets(to, Way::Bare, request, call).await
     }
 
     pub fn keep_open_for_large_rounds(&self, to: ServerId) {
@@ -264,7 +312,7 @@ impl Links {
             runtime: self.reads_runtimes[size as usize].clone(),
             sent_bytes: self.sent_bytes.clone(),
         };
-        let dialer = Dialer { delivery_timeout: Some(DELIVERY_TIMEOUT), ..self.dialer(&link) };
+        let dialer = Dialer { delivery_timeout: DELIVERY_TIMEOUT, ..self.dialer(&link) };
         let started = Connection::start(opening, dialer.connect());
         link.bare[size as usize] = Some((started.clone(), envelope.founding));
         Ok(started)
@@ -278,7 +326,8 @@ impl Links {
         request: &Request,
         timeout: Duration,
     ) -> Result<Incoming> {
-        let ((channel, cut), envelope) = (self.channel(to, lane)?, self.envelope(to, request));
+        let ((channel, cut), envelope) =
+            (self.channel(to, lane)?, self.envelope(to, codec::encode(request).into()));
         let pieces = if self.config.store.mirror {
             within(to, timeout + DISTANCE, &cut, pull(channel, envelope)).await?
         } else {
@@ -287,8 +336,7 @@ impl Links {
         Ok(Incoming { from: to, pieces, cut })
     }
 
-    fn envelope(&self, to: ServerId, request: &Request) -> Envelope {
-        let body = Bytes::from(codec::encode(request));
+    fn envelope(&self, to: ServerId, body: Bytes) -> Envelope {
         self.sent_bytes.fetch_add(body.len() as u64, Ordering::Relaxed);
         Envelope { body, ..self.empty_envelope(to) }
     }
@@ -320,6 +368,12 @@ impl Links {
         Ok(link)
     }
 
+    /// A lane whose bytes are not acknowledged for this long is dialled again, which ends its calls.
+    fn lanes_timeout(&self) -> Duration {
+        let distance = if self.config.store.mirror { DISTANCE } else { Duration::ZERO };
+        (3 * DELIVERY_TIMEOUT / 2).max(3 * self.config.leader_lease) + distance
+    }
+
     fn dialer(&self, link: &Link) -> Dialer {
         Dialer {
             address: link.address.clone(),
@@ -327,7 +381,8 @@ impl Links {
             tls: self.config.tls.clone(),
             admit: self.config.admit_peer.clone(),
             traffic: self.config.dialled_traffic.clone(),
-            delivery_timeout: None,
+            delivery_timeout: self.lanes_timeout(),
+            packet_size: self.packet_size.clone(),
         }
     }
 
@@ -419,6 +474,19 @@ mod tests {
             tokio::spawn(connection::serve(peer.accept().await.unwrap().0, |_| answer));
         }
         assert_eq!(small.await.unwrap().unwrap(), "0");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_lane_whose_bytes_are_not_taken_is_given_up() {
+        use tokio::io::AsyncWriteExt;
+        let (_deaf, config) = peer_and_caller().await;
+        let links = Links::new(config.into(), watch::channel(<_>::default()).1, Handle::current());
+        let dialer = links.dialer(&links.link(ServerId(1)).unwrap());
+        let (mut socket, entry) = (dialer.connect().await.unwrap(), vec![0; 64 << 20]);
+        // The limit only turns a hang into a failure.
+        let sent = tokio::time::timeout(60 * STALL, socket.write_all(&entry)).await.unwrap();
+        assert_eq!(sent.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
     }
 
     #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod control;
 mod dial;
+mod full_packets;
 mod links;
 mod message;
 mod pull;

@@ -1,7 +1,8 @@
 //! Takes peers' requests off the wire, and refuses strangers.
 
 use super::{
-    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Readable, Request, Socket, VERSION, pieces,
+    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Readable, Request, Socket, VERSION,
+    full_packets, pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
@@ -76,9 +77,10 @@ impl PeerService {
         let from = ServerId(caller.from);
         let name = self.caller.as_ref().map(|name| &*name.0);
         let reply = if recipient == Recipient::Server {
-            let request = codec::decode("a peer's request", &body)?;
+            let mut padding = &body[..];
+            let request = codec::take("a peer's request", &mut padding)?;
             self.answerer.screen(from, name, &request)?;
-            self.answerer.clone().answer(from, request).await?
+            full_packets::pad(self.answerer.clone().answer(from, request).await?, padding.len())
         } else {
             // Queries give out state, as a store's other requests do.
             self.answerer.screen(from, name, &Request::Store(Bytes::new()))?;

@@ -45,6 +45,10 @@ pub enum Fault {
     AdminLost,
     /// A server gets a small share of the time.
     SlowServer,
+    /// Some servers' links pass only small packets, to clients too.
+    LoseFullPackets,
+    /// The open connections of some servers to one peer fall silent, and new ones work.
+    DeadConnections,
     SlowDisk,
     FullDisk,
     HungDisk,

@@ -163,6 +163,16 @@ impl Nemesis<'_> {
                 _ => false,
             }),
             Fault::SlowLinks => network.throttle(|a, b| is_victim(a) || is_victim(b), 50_000),
+            Fault::LoseFullPackets => {
+                network.lose_full_packets(|a, b| is_victim(a) != is_victim(b))
+            }
+            Fault::DeadConnections => {
+                let voters = self.testbed.members().voters;
+                let peer = Party::Server(voters[noise as usize % voters.len()]);
+                let (own, other) =
+                    (|a, b| is_victim(a) && b == peer, |a, b| a == peer && is_victim(b));
+                network.forget_connections(|a, b| if outward { own(a, b) } else { other(a, b) });
+            }
             Fault::BreakConnections | Fault::DropReplies => {
                 for _ in 0..20 {
                     if fault == Fault::DropReplies {
