@@ -66,7 +66,7 @@ The first run's audit was cut short. The second had no wrong answer, and nor had
 | The reads | 172 | 93 | Yes |
 | A block, s | 0.56 | 0.39 | |
 
-**Answering before the write is finished can therefore gain little: part of one row, or about 0.04 s a block.** The hashing that no answer needs already runs after the answer. None of what follows is built.
+**Answering before the write is finished can therefore gain little: part of one row, or about 0.04 s a block.** The hashing that no answer needs already runs after the answer. The first of what follows [has since been built](reply-by-reply.md), in another form.
 
 1. **Work on each reply as it comes.** A round waits for its slowest holder, and the others are back well before. As each reply is filed, a copy checks its low leaves and hashes each changed leaf
    through the levels that it has to itself, which are most of its path. That hides the filing, the write's look-ups and most hashing behind the slowest holder. What stays is that holder's share and the top
