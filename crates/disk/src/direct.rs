@@ -15,10 +15,12 @@ use std::sync::{Arc, OnceLock};
 use std::{fs, ops::Range};
 
 const SHARDS: usize = 61;
-/// One batch in so many goes through the page cache, which thus still learns the popular pages.
+/// One batch in so many is read into the page cache too, which thus still learns the popular pages.
 const BATCHES_PER_CACHED_BATCH: u64 = 32;
 /// A thread of a runtime submits this many reads by itself, in about 150 µs.
 const MAX_INLINE_READS: usize = 16;
+/// One with its own queue has no other work, and handing them over would wake two more threads.
+const MAX_OWN_READS: usize = 96;
 /// Half of a usual disk's queue. Submitting to a full one would put the thread to sleep.
 const MAX_INLINE_IN_FLIGHT: usize = 128;
 
@@ -94,9 +96,9 @@ impl DirectFile {
         found.filter(|arrival| !matches!(arrival.get(), Some(None)))
     }
 
-    /// Counts a batch that has cold pages, and says whether it is to go past the page cache.
-    pub fn takes_batch(&self) -> bool {
-        !(self.recent.batches.fetch_add(1, Relaxed) + 1).is_multiple_of(BATCHES_PER_CACHED_BATCH)
+    /// Counts a batch that has cold pages, and says whether the page cache is to get them too.
+    pub fn caches_batch(&self) -> bool {
+        (self.recent.batches.fetch_add(1, Relaxed) + 1).is_multiple_of(BATCHES_PER_CACHED_BATCH)
     }
 
     /// A read for [`submit`]. `file` is the one that this belongs to.
@@ -128,7 +130,8 @@ pub(crate) fn submit(reads: Vec<PageRead>, runtime: &tokio::runtime::Handle) {
     if reads.is_empty() {
         return;
     }
-    if reads.len() <= MAX_INLINE_READS && aio::reads_in_flight() <= MAX_INLINE_IN_FLIGHT {
+    let most = if aio::has_own_queue() { MAX_OWN_READS } else { MAX_INLINE_READS };
+    if reads.len() <= most && aio::reads_in_flight() <= MAX_INLINE_IN_FLIGHT {
         aio::submit(reads);
     } else {
         runtime.spawn_blocking(|| aio::submit(reads));

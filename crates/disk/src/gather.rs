@@ -168,7 +168,8 @@ impl Gather {
 
     /// In the files that bypass the page cache: copies what that has, and starts on the rest.
     fn start_direct_reads(&mut self, runtime: &Handle) -> Vec<Coming> {
-        let (mut coming, mut reads, mut is_direct) = (Vec::new(), Vec::new(), None);
+        let (mut coming, mut reads) = (Vec::new(), Vec::new());
+        let (mut is_cached_too, mut to_cache) = (None, Vec::new());
         for (place, span) in self.spans.iter_mut().enumerate() {
             let Source { file, pressure, direct, map } = &self.sources[span.source];
             let Some(map) = map.as_ref().filter(|_| direct.is_on()) else { continue };
@@ -182,10 +183,10 @@ impl Gather {
                     pressure.note(span.try_read(file, &mut self.bytes));
                     break;
                 }
-                if !*is_direct.get_or_insert_with(|| direct.takes_batch()) {
-                    return coming;
-                }
                 let Some(read) = direct.read(file, page) else { break };
+                if *is_cached_too.get_or_insert_with(|| direct.caches_batch()) {
+                    to_cache.push((file.clone(), page * PAGE_BYTES..(page + 1) * PAGE_BYTES));
+                }
                 pressure.note(true);
                 note_cold_page();
                 coming.push((place, page, read.arrival.clone()));
@@ -193,6 +194,11 @@ impl Gather {
             }
         }
         direct::submit(reads, runtime);
+        // Nothing waits for that. A round asks a dozen holders, and would often meet such a batch.
+        if !to_cache.is_empty() {
+            runtime
+                .spawn_blocking(move || to_cache.iter().for_each(|(file, it)| request(file, it)));
+        }
         coming
     }
 

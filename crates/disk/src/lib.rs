@@ -35,6 +35,7 @@ mod stalls;
 mod turns;
 mod unreadable;
 
+pub use aio::take_own_reads;
 pub use anchor::{Anchor, LOST_AND_FOUND, is_attached, last_owner};
 pub use disk::Disk;
 pub use fence::Fence;

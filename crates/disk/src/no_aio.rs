@@ -16,3 +16,10 @@ pub(crate) fn reopen(_: &fs::File) -> io::Result<fs::File> {
 }
 
 pub(crate) fn submit(_: Vec<PageRead>) {}
+
+pub(crate) fn has_own_queue() -> bool {
+    false
+}
+
+/// There are no direct reads to take.
+pub async fn take_own_reads() {}

@@ -1,6 +1,6 @@
 //! A gather gives the file's bytes whether they are cached or not, and nothing past its end.
 
-use forkwood_disk::{Disk, File, Gather, PAGE_BYTES, longest_stall};
+use forkwood_disk::{Disk, File, Gather, PAGE_BYTES, Prefetch, longest_stall};
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 use std::{ops::Range, pin::pin};
@@ -78,6 +78,27 @@ async fn a_page_that_was_read_directly_is_kept_until_it_is_written() {
     disk.bypass_page_cache(0);
     content[100..110].fill(0xff);
     assert_reads(&file, &content, &ranges).await;
+}
+
+#[tokio::test]
+async fn one_batch_of_direct_reads_in_32_reaches_the_page_cache() {
+    let disk = Disk::default();
+    if !disk.bypass_page_cache(8 << 20) {
+        return;
+    }
+    let (_dir, file, content) = cold_file(&disk, 40 * PAGE_BYTES);
+    let start_of = |page| page * PAGE_BYTES..page * PAGE_BYTES + 9;
+    for page in 1..=32 {
+        assert_reads(&file, &content, &[start_of(page)]).await;
+    }
+    // A new mapping asks the kernel anew.
+    let is_cached = |page| Prefetch::new().want_if_warm(&file.map().unwrap(), start_of(page));
+    let began = Instant::now();
+    while !is_cached(32) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the page cache learns nothing");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(!(1..32).any(is_cached));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

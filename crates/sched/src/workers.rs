@@ -27,24 +27,22 @@ impl Workers {
     }
 }
 
-/// Threads that each have sockets of their own. In a shared runtime, two sockets that are ready at
-/// once wake two more threads, which costs more than a small message does.
+/// Threads that each have their own sockets and reads of the disk. In a shared runtime, two sockets
+/// that are ready at once wake two more threads, which costs more than a small message does.
 pub struct Lanes(Vec<Workers>);
 
 impl Lanes {
     /// Starts `count` threads with this name.
     pub fn start(name: &str, count: usize) -> std::io::Result<Self> {
-        (0..count).map(|_| Workers::start(name, 1)).collect::<Result<_, _>>().map(Self)
-    }
-
-    /// The way to give each its tasks.
-    pub fn handles(&self) -> impl Iterator<Item = &Handle> {
-        self.0.iter().map(Workers::handle)
+        let lanes = (0..count).map(|_| Workers::start(name, 1)).collect::<Result<Vec<_>, _>>()?;
+        lanes.iter().for_each(|lane| drop(lane.handle().spawn(forkwood_disk::take_own_reads())));
+        Ok(Self(lanes))
     }
 
     /// The one with the fewest tasks.
     pub fn least_busy(&self) -> &Handle {
-        self.handles().min_by_key(|it| it.metrics().num_alive_tasks()).expect("there is a lane")
+        let handles = self.0.iter().map(Workers::handle);
+        handles.min_by_key(|it| it.metrics().num_alive_tasks()).expect("there is a lane")
     }
 }
 
