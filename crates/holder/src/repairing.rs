@@ -28,6 +28,10 @@ const PAUSE_BYTES: u64 = 512 << 20;
 /// The block that is being folded, and its trees.
 pub(crate) type Coming<'a> = Option<(BlockNumber, &'a [TreeState])>;
 
+/// A round waits for its slowest holder, and at the full rate the scrub reads as many bytes as the
+/// peak load does.
+const BUSY_SCRUB_SLOWDOWN: u64 = 4;
+
 impl Holder {
     /// Does at once one turn of what its threads do: the scrub, the audit and the repairs. It blocks.
     pub fn scrub(&self) {
@@ -266,8 +270,9 @@ impl Inner {
         });
     }
 
-    /// Sleeps for as long as `bytes` take at the scrub's rate.
+    /// Sleeps for as long as `bytes` take at the scrub's rate, which is lower while it answers.
     fn pace(&self, bytes: u64, open: &AtomicBool) -> Result<()> {
-        rest_for(|| self.options.budgets().time_to_scrub(bytes), open)
+        let slowdown = || if forkwood_sched::is_serving() { BUSY_SCRUB_SLOWDOWN } else { 1 };
+        rest_for(|| self.options.budgets().time_to_scrub(bytes.saturating_mul(slowdown())), open)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::work::Work;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A lone client runs in few of the samples, and a slot's forks in nearly all.
 const SAMPLES: usize = 4;
@@ -15,7 +15,17 @@ const QUEUED_PAGES_BESIDE_FORKS: usize = 32;
 
 /// How many scattered pages to read or write at once. A fork's read waits behind all of them.
 pub fn pages_at_once() -> usize {
-    if Work::are_short_requests_coming() { QUEUED_PAGES_BESIDE_FORKS } else { QUEUED_PAGES_ALONE }
+    if is_serving() { QUEUED_PAGES_BESIDE_FORKS } else { QUEUED_PAGES_ALONE }
+}
+
+/// Has a holder's message count as a short request, though it runs in no [`crate::Share`].
+pub fn note_message(now: Instant) {
+    crate::work::note_short_request(crate::since_epoch_ns(now));
+}
+
+/// Whether a short request or a holder's message has run within the last second or so.
+pub fn is_serving() -> bool {
+    Work::are_short_requests_coming()
 }
 
 /// Sleeps for as long as forks are busy and `may_wait` says so.

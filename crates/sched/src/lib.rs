@@ -25,7 +25,7 @@ mod work;
 mod workers;
 
 pub use discard::{discard, discard_in_pieces};
-pub use give_way::{give_way, pages_at_once};
+pub use give_way::{give_way, is_serving, note_message, pages_at_once};
 pub use hang::unless_reads_hang;
 pub use parallel::{in_parallel, on_another_core, on_idle_cores};
 pub use single_flight::SingleFlight;

@@ -274,7 +274,7 @@ impl Work {
     }
 }
 
-fn note_short_request(now_ns: u64) {
+pub(crate) fn note_short_request(now_ns: u64) {
     // Mostly a read, so that the cores do not fight over the cache line.
     if SHORT_REQUESTS_UNTIL_NS.load(Relaxed) < now_ns + SHORT_REQUESTS_SPAN_NS / 2 {
         SHORT_REQUESTS_UNTIL_NS.store(now_ns + SHORT_REQUESTS_SPAN_NS, Relaxed);

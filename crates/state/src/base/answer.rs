@@ -63,6 +63,7 @@ impl HeldParts {
             }
         }
         let began = Instant::now();
+        forkwood_sched::note_message(began);
         let parts = self.parts.load_full();
         let here = || parts.entries().filter(|(id, _)| *id != PartId::TOP);
         let folded = here().map(|(_, part)| part.folded_at_least()).min().unwrap_or_default();

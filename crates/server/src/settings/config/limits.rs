@@ -41,7 +41,7 @@ pub struct Limits {
     /// the page cache and three quarters of `pin_budget_bytes`.
     pub fold_batch_bytes: Option<u64>,
     /// How fast the background scrub reads the disk. It also hashes one leaf for each 4 KiB of
-    /// this. 0 turns both off. Default: 8 MiB.
+    /// this. A holder under load goes at a quarter. 0 turns both off. Default: 8 MiB.
     pub scrub_bytes_per_s: Option<u64>,
     /// A cap on live forks, with reads at blocks counting as forks while they last. Readers get
     /// seven eighths of this and of the next two. Default: none.

@@ -336,3 +336,13 @@ async fn a_holder_that_is_always_slow_over_long_lists_loses_them_to_the_next_cop
     assert!((1..=2).contains(&to_slow.load(Relaxed)), "{to_slow:?} messages");
     site.end().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holder_that_answers_keeps_its_folds_out_of_the_disks_queue() {
+    let site = Site::spread(History::new(66, 30_000, 0, 1, Field::from_noise).await).await;
+    // By then the forks that made the history no longer count.
+    sleep(Duration::from_millis(1500)).await;
+    site.fleet.holder(site.fleet.up()[0]).answer_queries(&[]).await.unwrap();
+    assert_eq!(forkwood_sched::pages_at_once(), 32);
+    site.end().await;
+}
