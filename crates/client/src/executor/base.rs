@@ -279,8 +279,10 @@ impl BaseReader {
     /// Counts keys as read, though their values may never come here.
     pub fn note_needed(&self, tree: TreeId, keys: impl IntoIterator<Item = Field>) {
         if self.kind(tree).is_ok_and(TreeKind::is_indexed) {
-            let cache = &mut self.state.lock().cache;
-            keys.into_iter().for_each(|key| cache.note_answered(Key::new(tree, key)));
+            let (hash, cache) = (self.genesis().hash(), &mut self.state.lock().cache);
+            // A refused write may have any word, and no witness can be had for such a list.
+            let keys = keys.into_iter().filter(|key| hash.takes(key));
+            keys.for_each(|key| cache.note_answered(Key::new(tree, key)));
         }
     }
 

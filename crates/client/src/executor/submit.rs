@@ -212,8 +212,7 @@ impl ExecutorView {
 
     fn note_keys_of(&self, write: &Write) {
         for (tree, items) in &write.trees {
-            let hash = self.0.base.genesis().hash();
-            let filled = items.iter().filter(|item| !item.is_empty() && hash.takes(&item.key));
+            let filled = items.iter().filter(|item| !item.is_empty());
             self.note_needed(*tree, filled.map(|item| item.key));
         }
     }

@@ -264,6 +264,27 @@ async fn any_op_may_follow_a_blind_put_that_is_reverted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_reverted_write_of_a_key_outside_the_field_leaves_the_block_verifiable() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client("a", Access::Committer).await;
+    let base = fill(&client).await;
+    let execute = async |view: &ExecutorView| {
+        view.checkpoint()?;
+        let write = Write::default().with(SET, [key(20), Field::new([0xff; 32])]);
+        let refusal = view.submit(vec![write.into()]).await.remove(0).unwrap_err();
+        assert_eq!(refusal.code, Code::InvalidArgument);
+        view.roots().await?;
+        view.revert().and(view.append(TreeId::NOTES, key(1)))
+    };
+    let builder = ExecutorView::open(&client, None).await.unwrap();
+    execute(&builder).await.unwrap();
+    let (keys, trees) = (builder.keys_read(), builder.publish().await.unwrap());
+    let view = ExecutorView::open_verifying(&client, base, trees.clone(), &keys).await.unwrap();
+    execute(&view).await.unwrap();
+    assert_eq!(view.roots().await, Ok(trees));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_list_has_each_key_once() {
     let cluster = Cluster::of(1).await;
     let client = cluster.client("a", Access::Committer).await;
