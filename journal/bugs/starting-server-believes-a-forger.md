@@ -10,7 +10,7 @@
 
 1. It asks only those voters, those of its config, and those whom they name, each at that very address. It takes no hail.
 2. Each gives the name of its certificate. Only those names get state or blocks, or may touch its log, its vote or its drain.
-3. A follower takes no entries, and a holder sends its heartbeats only to those voters. Its relay may be the revoked server.
+3. A follower takes no entries, since its relay may be the revoked server. It and a holder [send their heartbeats](wary-follower-takes-no-orders.md) only to those voters.
 
 A holder saves its voters with each briefing. The removal of a voter also hails every holder, which saves the new leader before it answers. Without that, a power cut within five seconds of replacing a lone voter stranded every holder. An old test showed this at once.
 

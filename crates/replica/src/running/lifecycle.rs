@@ -98,8 +98,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
         node.spawn(revoke::keep_reconciled(node.clone()));
     }
     node.spawn(control::leading::run(node.clone()));
-    let obeying = control::obeying::run(node.shared.clone(), holder);
-    node.spawn(admission::once_upstream_is_sound(node.clone(), obeying));
+    node.spawn(control::obeying::run(node.shared.clone(), holder, node.admission.clone()));
     Ok(holding)
 }
 

@@ -60,6 +60,27 @@ fn a_holder_whose_voters_were_all_replaced_serves_a_voter_that_needs_leaves_to_c
     assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["height"], 3);
 }
 
+#[test]
+fn a_follower_that_starts_proves_the_extents_that_its_voter_needs_to_catch_up() {
+    let shell = Shell::with_cluster("--voters 1 --parts 2 --leaves 20000 --extent-level 12");
+    let height = || shell.output(&format!("tip {CLUSTER} --json"), b"");
+    kill(&shell, &[1]);
+    shell.sh("c/node-1", "mkdir old && cp -a data/chain data/layers old");
+    let voter = shell.serve("c/node-1");
+    eventually("it serves", || height().status.success());
+    shell.commit_blocks(CLUSTER, 1..=3);
+    // The follower has then made the blocks durable, and can prove its extents by itself.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    end(&shell, "KILL", voter);
+    kill(&shell, &[2]);
+
+    shell.sh("c/node-1", "rm -r data/chain data/layers && mv old/* data");
+    shell.sh("c/node-2", "rm data/extents/crowns");
+    let _servers = [shell.serve("c/node-1"), shell.serve("c/node-2")];
+    eventually("the cluster is back", || height().status.success());
+    assert_eq!(shell.json(&format!("tip {CLUSTER} --json"))["height"], 3);
+}
+
 /// Voter 1 is replaced in its sleep and while holder 4 is down. Only an emptied voter is with it then.
 #[test]
 fn an_emptied_voter_does_not_make_a_holder_serve_a_revoked_one() {

@@ -4,6 +4,7 @@ use super::{custody, leading, reach, routes};
 use crate::{
     Role,
     peer::{Briefing, HEARTBEAT_PERIOD, Request, ToLeader},
+    raft::admission::{self, Admission},
     roles::holder::{HolderNode, beating},
     schema::{codec, position::Position},
     state::node::Node,
@@ -28,7 +29,7 @@ use tokio::{
 const BEATS_PER_COPY: u64 = 10;
 
 /// `holder` is the server's other role, if it has both.
-pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
+pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>, admission: Arc<Admission>) {
     let silent = watch::Sender::default();
     let obey = async {
         // An archive keeps a whole base, and folds by itself.
@@ -38,7 +39,7 @@ pub async fn run(node: Arc<Node>, holder: Option<Arc<HolderNode>>) {
         }
     };
     let routed = watch::Sender::default();
-    let beating = beat(&node, holder.as_ref(), &silent, routed.subscribe());
+    let beating = beat(&node, holder.as_ref(), &admission, &silent, routed.subscribe());
     tokio::join!(beating, obey, save_routes(&node, &routed), custody::follow_table(&node));
 }
 
@@ -69,9 +70,26 @@ pub async fn ask_leader<T: DeserializeOwned>(node: &Node, question: ToLeader) ->
     codec::decode("the leader's reply", &reply?)
 }
 
+/// A wary follower's relay may be a revoked server, so it asks its saved voters in turn. It must not
+/// just wait: they may need its extents to catch up, and those may need the leader's orders.
+async fn ask_for_briefing(
+    node: &Node,
+    admission: &Admission,
+    turn: u64,
+    question: ToLeader,
+) -> Result<Briefing> {
+    if node.me.role == Role::Voter || !admission.is_wary() {
+        return ask_leader(node, question).await;
+    }
+    let (voters, request) =
+        (admission.voters(), Request::ToLeader { question, leader_only: false });
+    admission::ask(&node.links, voters[turn as usize % voters.len()], request).await
+}
+
 async fn beat(
     node: &Node,
     holder: Option<&Arc<HolderNode>>,
+    admission: &Admission,
     silent: &watch::Sender<BTreeSet<ServerId>>,
     routed: watch::Receiver<Version>,
 ) {
@@ -94,7 +112,9 @@ async fn beat(
         }
         let inventory = Some(custody::inventory(node, answered).into());
         let question = ToLeader::Heartbeat(node.me.id, Box::new(heartbeat), figures, inventory);
-        let Ok(briefing) = ask_leader::<Briefing>(node, question).await else { continue };
+        let Ok(briefing) = ask_for_briefing(node, admission, count, question).await else {
+            continue;
+        };
         called = briefing.called;
         let (leader, now) = (briefing.leader, briefing.silence.after(&silent.borrow()));
         if let Some(holder) = holder
