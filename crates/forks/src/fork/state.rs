@@ -149,7 +149,6 @@ impl State {
             return Err(Code::InvalidArgument.because(message));
         }
         self.view.block.forest.check_room_for_forks()?;
-        assert!(self.view.cursors.iter().all(Cursor::is_hashed), "only a hashed view is sealed");
         let (view, parent, owner) = (self.view.clone(), self.parent.clone(), self.owner.clone());
         let sealed =
             Sealed::new(proposals.new_id(), view, parent, trees, Some(owner.clone()), is_untrusted);

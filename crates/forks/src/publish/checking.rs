@@ -72,7 +72,6 @@ impl TreeProof {
         let (groups, checkers) = (touched.read.clone(), announcement.relays.len());
         let (least, most) = GROUPS_PER_SHARE.into_inner();
         if checkers < MIN_CHECKERS
-            || super::is_off('c')
             || groups.positions.len() < 2 * least
             || announcement.extends.is_some()
             || base.forest.base.searches_alone()

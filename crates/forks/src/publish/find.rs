@@ -3,6 +3,7 @@
 use super::{Publications, Source};
 use crate::trail::Cursor;
 use crate::view::View;
+use crate::weight::Weight;
 use crate::witness::Writes;
 use bytes::Bytes;
 use forkwood_trees::{Parent, TreeState};
@@ -16,6 +17,14 @@ impl Publications {
             cursors.iter().all(|cursor| ends.iter().any(|end| end.has_steps_of(cursor)))
         });
         same?.steps_at_hand()
+    }
+
+    /// The weight of a publication that leads to `trees`, if its origin has fallen silent.
+    pub fn orphaned(&self, trees: &[TreeState]) -> Option<Weight> {
+        let publication =
+            self.live.lock().iter().rfind(|it| it.announcement.trees == trees)?.clone();
+        let Source::Elsewhere(transfer) = &publication.source else { return None };
+        transfer.has_a_silent_origin().then(|| publication.weight())
     }
 
     /// Who has published a block that leads to `trees`.

@@ -72,13 +72,7 @@ pub(super) fn supply_parts(
         let ((tree, change, span), base) = (parts[nth].clone(), base.clone());
         let packing = Background::start(Some(share.clone()), async move {
             let (base, groups) = (base.upgrade().ok_or_else(gone)?, change.frame.positions());
-            let are_recent = base
-                .are_recent(
-                    tree,
-                    &groups[span.clone()],
-                    if super::is_off('r') { 0 } else { RECENT_BLOCKS },
-                )
-                .await?;
+            let are_recent = base.are_recent(tree, &groups[span.clone()], RECENT_BLOCKS).await?;
             Ok(pack(&change, span, base.size(tree), &are_recent))
         });
         async move { packing.wait().await }

@@ -285,11 +285,6 @@ fn discard(publication: Arc<Publication>) -> Vec<Arc<Drafting>> {
     drafts
 }
 
-/// Variants for timing: each letter of FW_PUBLISH turns one change off.
-fn is_off(letter: char) -> bool {
-    std::env::var("FW_PUBLISH").is_ok_and(|it| it.contains(letter))
-}
-
 fn gone() -> Error {
     Code::Unavailable.because("that publication is not here")
 }

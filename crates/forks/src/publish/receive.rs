@@ -78,10 +78,7 @@ impl Publications {
         let (runs, hashes) = (take_one(&self.runs_in_demand), take_one(&self.hashes_in_demand));
         let goes_on =
             matches!(announcement.base, Parent::Proposal(_)) || announcement.extends.is_some();
-        let hashes = hashes
-            || runs && super::is_off('a')
-            || goes_on
-            || view.block.forest.base.searches_alone();
+        let hashes = hashes || goes_on || view.block.forest.base.searches_alone();
         publication.is_to_be_hashed.fetch_or(hashes, Relaxed);
         if runs || hashes {
             self.run(view, &publication);
@@ -121,7 +118,7 @@ impl Publications {
             // Once it is spent, only late validators want it.
             let wants_layer = !is_hashed && publication.spent.get().is_none();
             let layer = wants_layer.then(|| self.fetch_layer(view, publication)).flatten();
-            if wants_layer && !super::is_off('k') {
+            if wants_layer {
                 let Announcement { base, sketch, .. } = &publication.announcement;
                 let limit = publication.weight().stretch(LEAVES_TIMEOUT);
                 let coming = &view.block.forest.coming_leaves;

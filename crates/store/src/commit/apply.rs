@@ -22,6 +22,9 @@ use std::time::Duration;
 
 /// How long an ordinary commit waits for its publication, whose origin may have died since.
 pub(crate) const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long it then pulls the layer of a silent origin. That may have left it whole nowhere, and
+/// the peers would all wait for each other.
+const ORPHAN_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// The layer of the candidate that is likely to win next, adopted from local forks or proposals.
 pub(crate) struct Prepared {
@@ -155,8 +158,14 @@ impl Inner {
             return Ok(assemble(&draft));
         }
         let (digest, steps) = LayerDigest::split_off(&candidate.steps);
+        let pull = async || match self.publications.orphaned(&header.trees) {
+            None => peers.pull(header.number).await,
+            Some(weight) => {
+                sched::timeout(weight.stretch(ORPHAN_TIMEOUT), peers.pull(header.number)).await?
+            }
+        };
         if let Some(digest) = digest
-            && let Some(bytes) = peers.pull(header.number).await
+            && let Some(bytes) = pull().await
         {
             let (parent, header) = (parent.block.header.clone(), header.clone());
             match sched::off_thread(move || check_pulled(bytes, &parent, &header, digest)).await {

@@ -11,12 +11,12 @@ use bytes::Bytes;
 use forkwood_store::peers::publication::{Content, SliceId};
 use forkwood_store::peers::{Lane, Request, decode};
 use forkwood_store::record::{NodeAt, Record};
-use forkwood_store::{Command, Fork, NoPeers, Owner, Store};
+use forkwood_store::{Command, Fork, LayerSource, NoPeers, Owner, Store};
 use forkwood_trees::{
     Answer, AttemptId, BlockNumber, Code, Field, ForkHasher, Item, Op, Read, Result, ServerId,
     SharedKeys, TreeId, Write,
 };
-use futures::future::{FutureExt, join_all, pending};
+use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -102,17 +102,38 @@ impl Site {
 
     /// Each of `servers` must get the layer that a sound one hashes for itself.
     async fn commit_second(&self, commit: &Command, servers: impl Iterator<Item = u64>) {
+        self.commit_second_with(commit, servers, &NoPeers).await;
+    }
+
+    async fn commit_second_with(
+        &self,
+        commit: &Command,
+        servers: impl Iterator<Item = u64>,
+        peers: &dyn LayerSource,
+    ) {
         let reference = &self.history.reference;
         reference.apply(vec![2], commit, &NoPeers).await.unwrap().unwrap();
         assert_eq!(reference.stats().blocks_rehashed, 1);
         for store in servers.map(|id| &self.stores[&id]) {
-            store.apply(vec![2], commit, &NoPeers).await.unwrap().unwrap();
+            store.apply(vec![2], commit, peers).await.unwrap().unwrap();
             assert!(store.layer_bytes(SECOND) == reference.layer_bytes(SECOND));
         }
     }
 
     async fn stop_unverified(self) {
         self.fleet.net.dissolve().await;
+    }
+}
+
+/// Peers that are all waiting for a layer themselves.
+struct Waiting;
+
+impl LayerSource for Waiting {
+    fn pull(&self, _: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(async {
+            tokio::time::sleep(Duration::from_secs(30)).await;
+            panic!("the commit has sat out its pull")
+        })
     }
 }
 
@@ -319,7 +340,7 @@ async fn an_origin_that_freezes_at_any_request_holds_up_no_validator_and_no_comm
         // It takes a second to find the origin silent, and a publication lives for twelve.
         assert!(asked.elapsed() < Duration::from_secs(6), "{:?}", asked.elapsed());
         let commit = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
-        site.commit_second(&commit, 1..=7).await;
+        site.commit_second_with(&commit, 1..=7, &Waiting).await;
         drop(builder);
         site.end().await;
     }
