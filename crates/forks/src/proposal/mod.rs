@@ -79,6 +79,7 @@ impl Sealed {
         is_untrusted: bool,
     ) -> Arc<Self> {
         assert!(view.cursors.iter().all(Cursor::is_hashed), "a proposal is hashed");
+        view.cursors.iter().for_each(Cursor::note_need_of_hashes);
         let beneath = view.block.clone();
         assert!(parent.as_ref().is_none_or(|parent| Arc::ptr_eq(&parent.block, &beneath)));
         let source = ArcSwap::from_pointee(Source::Sealed { view, parent });

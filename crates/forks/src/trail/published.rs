@@ -145,11 +145,21 @@ impl Cursor {
         (end == self.count).then_some(TreeState { root, size: self.size })
     }
 
+    /// Call it before it is hashed. At the end of a segment that nobody has vouched for, its fork may
+    /// want only the roots, for which the next block need not be hashed.
     pub(super) fn note_hashing(&self) {
-        let is_noted = &self.segment.is_hashed_for_forks;
-        if self.segment.is_published && self.audience != Audience::RUN && !is_noted.load(Relaxed) {
-            is_noted.store(true, Relaxed);
+        let segment = &self.segment;
+        if segment.is_published
+            && self.audience != Audience::RUN
+            && !segment.is_hashed_for_forks.load(Relaxed)
+            && (segment.vouched.get().is_some() || self.count < segment.log.read().end())
+        {
+            self.note_need_of_hashes();
         }
+    }
+
+    pub(crate) fn note_need_of_hashes(&self) {
+        self.segment.is_hashed_for_forks.store(true, Relaxed);
     }
 
     /// Whether a fork has needed hashes on its published segment since the last call.

@@ -263,3 +263,35 @@ async fn validators_wait_for_a_slow_publication_also_after_its_commit() {
     drop(builder);
     site.end().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_server_hashes_four_more_blocks_once_its_validators_want_only_the_last_roots() {
+    let history = History::new(75, 60_000, 0, 1, Field::from_noise).await;
+    let site = Site::spread(history).await;
+    site.check_all().await;
+    let hashed = Arc::new(Mutex::new(BTreeSet::new()));
+    let (noted, store) = (hashed.clone(), &site.stores[&7]);
+    *site.fleet.net.tap.lock() = Some(Arc::new(move |_, request, reply| {
+        if let Ok(Request::Offer(publication, Content::Proof(_))) = decode(request) {
+            noted.lock().insert(publication);
+        }
+        reply
+    }));
+    let mut known = Vec::new();
+    for number in 1..=7 {
+        let (mut builder, ops) = (fork_as(&site.stores[&1], "builder"), &block(number)[2..]);
+        let built = builder.run(ops).await;
+        builder.publish().await.unwrap();
+        known.extend(store.publications_for_mirror(&known).await.into_iter().map(|(id, _)| id));
+        let mut validator = fork_as(store, "validator");
+        validator.run(&ops[..1]).await;
+        if number == 1 {
+            validator.run_one(Read::Roots).await.unwrap();
+        }
+        assert_eq!(validator.run(&ops[1..]).await, built[1..]);
+        site.until_all_have_staged().await;
+        site.commit(&mut builder, number).await;
+    }
+    assert_eq!(hashed.lock().len(), 4);
+    site.end().await;
+}
