@@ -291,11 +291,6 @@ impl BaseReader {
         self.state.lock().cache.peek(key)
     }
 
-    /// Like [`Cache::show_coming`].
-    pub fn show_coming(&self, reads: usize, show: impl Fn(TreeId, &[Field])) {
-        self.state.lock().cache.show_coming(reads, show);
-    }
-
     /// The reads that come next start again with the first transaction.
     pub fn rewind_cache(&self) {
         self.state.lock().cache.rewind();

@@ -120,12 +120,6 @@ impl Cache {
         }
     }
 
-    /// Like [`Generation::show_coming`].
-    pub fn show_coming(&mut self, reads: usize, show: impl Fn(TreeId, &[Field])) {
-        let trails = &mut self.trails;
-        self.values.read(|it| it.young.show_coming(&mut trails[it.young.serial % 2], reads, show));
-    }
-
     pub fn rewind(&mut self) {
         self.trails.iter_mut().for_each(Trail::rewind);
     }

@@ -47,13 +47,10 @@ impl ExecutorView {
         }
         let base = &self.0.base;
         let (mut room, mut patience, mut true_reads) = (base.block_keys(), PATIENCE, None);
-        // Each run writes about as much as the one before it.
-        let mut written = Vec::new();
         let is_complete = loop {
             self.check_sound()?;
             base.rewind_cache();
-            let mut overlay = self.0.local.lock().overlay.scratch_copy();
-            overlay.reserve_keys(&written);
+            let overlay = self.0.local.lock().overlay.scratch_copy();
             let mode = Mode::Dry(Mutex::new(Pass { room, ..Pass::default() }));
             let scratch = Self::new(base.clone(), overlay, mode);
             for transaction in transactions {
@@ -62,7 +59,6 @@ impl ExecutorView {
             }
             let Mode::Dry(pass) = &scratch.0.mode else { unreachable!("it was made so") };
             let pass = std::mem::take(&mut *pass.lock());
-            written = scratch.0.local.lock().overlay.key_counts();
             drop(scratch);
             let missed = &pass.missed.keys;
             if missed.len() > room {
@@ -81,7 +77,6 @@ impl ExecutorView {
             }
         };
         base.rewind_cache();
-        self.0.local.lock().overlay.reserve_keys(&written);
         if let Ok(writer) = self.writer() {
             writer.note_wait();
         }

@@ -4,7 +4,7 @@
 //! [`Index`]. An execution mostly reads a list in its order, so the key after the last one read is
 //! tried first, which spares the index's cache miss.
 
-use super::index::{Index, Key, WARMED_AT_ONCE};
+use super::index::{Index, Key};
 use super::keys_read::KeysRead;
 use forkwood_trees::{Field, TreeId, Values};
 use std::{ops::Range, sync::Arc};
@@ -43,17 +43,8 @@ pub(super) struct Trail {
     serial: usize,
     /// By a key's first position, for as many as there were at the last read.
     was_read: Vec<bool>,
-    next: Vec<Followed>,
-}
-
-/// A list that is being read in its order.
-#[derive(Clone)]
-struct Followed {
-    list: usize,
-    /// The place that is likely to be next.
-    next: usize,
-    /// [`Generation::show_coming`] has shown the places before this.
-    shown: usize,
+    /// The lists that are being read in their order, each with the place that is likely to be next.
+    next: Vec<(usize, usize)>,
 }
 
 impl Generation {
@@ -88,7 +79,7 @@ impl Generation {
         if trail.serial != self.serial {
             *trail = Trail { serial: self.serial, ..Trail::default() };
         }
-        for (followed, Followed { list: number, next, .. }) in trail.next.iter_mut().enumerate() {
+        for (followed, (number, next)) in trail.next.iter_mut().enumerate() {
             let (list, at) = (&self.lists[*number], *next);
             if list.tree == key.tree && list.keys[at] == key.field {
                 *next += 1;
@@ -106,18 +97,6 @@ impl Generation {
         Some((position, self.lists[number].values[at]))
     }
 
-    /// Shows the keys that are likely among the next so many reads, each once.
-    pub fn show_coming(&self, trail: &mut Trail, reads: usize, show: impl Fn(TreeId, &[Field])) {
-        if trail.serial != self.serial {
-            return;
-        }
-        for Followed { list, next, shown } in &mut trail.next {
-            let List { tree, keys, own, .. } = &self.lists[*list];
-            let end = own.end.min(*next + reads);
-            show(*tree, &keys[std::mem::replace(shown, end).max(*next)..end]);
-        }
-    }
-
     /// Adds the keys at the places `own`.
     pub fn add(&mut self, tree: TreeId, keys: &Arc<[Field]>, values: &Values, own: Range<usize>) {
         let first = self.len() as u32;
@@ -126,10 +105,6 @@ impl Generation {
         let fields = &keys[own.clone()];
         self.lists.push(List { first, own, tree, keys: keys.clone(), values: values.clone() });
         for (field, position) in fields.iter().zip(first..) {
-            let at = (position - first) as usize;
-            if at.is_multiple_of(WARMED_AT_ONCE) {
-                self.index.warm(tree, &fields[at..fields.len().min(at + WARMED_AT_ONCE)]);
-            }
             let key = Key::new(tree, *field);
             let is_at = |position| holds(&self.lists, position, &key);
             if let Some(earlier) = self.index.set(key.hash, is_at, position) {
@@ -147,8 +122,8 @@ impl Generation {
 impl Trail {
     /// Goes on after a read at that place of a list, unless it was out of order.
     fn follow(&mut self, list: usize, own: &Range<usize>, at: usize) {
-        let followed = self.next.iter().position(|followed| followed.list == list);
-        let expected = followed.map_or(own.start, |followed| self.next[followed].next);
+        let followed = self.next.iter().position(|(number, _)| *number == list);
+        let expected = followed.map_or(own.start, |followed| self.next[followed].1);
         if at.wrapping_sub(expected) >= MAX_SKIPPED_KEYS {
             return;
         }
@@ -156,7 +131,7 @@ impl Trail {
             self.next.remove(ended);
         }
         if at + 1 < own.end {
-            self.next.push(Followed { list, next: at + 1, shown: at + 1 });
+            self.next.push((list, at + 1));
         }
     }
 

@@ -56,24 +56,13 @@ impl Items {
         Some(if is_certain { Written::Value(item.value) } else { Written::Uncertain })
     }
 
-    pub fn index(&self) -> &Index {
-        &self.index
-    }
-
-    pub fn reserve_keys(&mut self, keys: usize) {
-        self.index.reserve(keys.saturating_sub(self.index.len()));
-    }
-
     pub fn key_of(&self, indexed: Indexed) -> Field {
         self.log.item(indexed.position).0.key
     }
 
     /// Each written key with its newest value, or `None` if one of them is uncertain.
     pub fn newest(&self) -> Option<Vec<Item>> {
-        // In the order of their hashes, a part of them would crowd into one end of another index.
-        let mut positions = Vec::from_iter(self.index.positions());
-        positions.sort_unstable();
-        let items = positions.into_iter().map(|position| self.log.item(position));
+        let items = self.index.positions().map(|position| self.log.item(position));
         items.map(|(item, is_certain)| is_certain.then_some(*item)).collect()
     }
 

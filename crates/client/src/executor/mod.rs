@@ -54,7 +54,7 @@ pub const MAX_BLOCK_KEYS: usize = 1 << 21;
 #[derive(Clone, Copy, Debug)]
 pub struct ViewOptions {
     /// The view keeps at least this many of the keys that it has read from the base, and at most
-    /// twice as many, at about 90 bytes each. A dry run or a list adds room for its own keys.
+    /// twice as many, at about 80 bytes each. A dry run or a list adds room for its own keys.
     pub cached_keys: usize,
     /// How many items the view gathers before it sends them. After [`ExecutorView::load`] it
     /// gathers them until a call needs them on the server.
@@ -215,9 +215,6 @@ impl ExecutorView {
         }
         let key = Key::new(tree, key);
         let mut local = self.0.local.lock();
-        if let Some(reads) = local.overlay.count_read() {
-            base.show_coming(reads, |tree, keys| local.overlay.warm(tree, keys));
-        }
         Ok(match (local.overlay.get(&key), &self.0.mode) {
             (Some(Written::Value(value)), _) => Got::Here(Some(value)),
             (Some(Written::Uncertain), Mode::Real { .. }) => {

@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 /// About a megabyte, which any server takes and a slow link carries.
 const MAX_ITEMS_PER_WRITE: usize = 1 << 14;
-const READS_PER_WARMING: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct Overlay {
@@ -31,7 +30,6 @@ pub(super) struct Overlay {
     /// Until the next seal, a digest is likely to do for the items, so none is sent ahead.
     pub holds_items_back: bool,
     pub known: Known,
-    reads: usize,
 }
 
 #[derive(Clone)]
@@ -53,31 +51,7 @@ impl Overlay {
             has_queued_revert: false,
             holds_items_back: false,
             known: Known::new(base),
-            reads: 0,
         }
-    }
-
-    /// Counts a read, and tells whether to [warm](Self::warm) the keys of the next so many.
-    #[inline]
-    pub fn count_read(&mut self) -> Option<usize> {
-        self.reads += 1;
-        let is_due = self.reads.is_multiple_of(READS_PER_WARMING)
-            && self.trees.iter().any(|items| items.index().is_large());
-        is_due.then_some(READS_PER_WARMING)
-    }
-
-    pub fn warm(&self, tree: TreeId, keys: &[Field]) {
-        self.trees[tree.at()].index().warm(tree, keys);
-    }
-
-    /// By tree, the different keys that have been written.
-    pub fn key_counts(&self) -> Vec<usize> {
-        self.trees.iter().map(|items| items.index().len()).collect()
-    }
-
-    /// Makes room until it has such [`Overlay::key_counts`].
-    pub fn reserve_keys(&mut self, counts: &[usize]) {
-        self.trees.iter_mut().zip(counts).for_each(|(items, keys)| items.reserve_keys(*keys));
     }
 
     /// What was written to a key, or `None` if it is as in the base.
