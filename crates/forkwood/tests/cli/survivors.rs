@@ -70,7 +70,7 @@ fn no_number_and_no_cursor_is_shared_with_the_old_majority_or_with_another_resto
         }
     }
     // As release 0.3.0 gave it.
-    shell.ok(&format!("events {CLUSTER} --cursor 12 --count 1"));
+    shell.fails(&format!("events {CLUSTER} --cursor 12 --count 1"), &["before release 0.4.0"]);
     shell.fails(&format!("events {NEW} --cursor 12 --count 1"), &["another cluster's"]);
     let next = shell.json(&format!("events {NEW} --after-block 6 --count 1"));
     assert!(next["event"] == "committed" && next["parent"] == 6, "{next}");
