@@ -21,7 +21,9 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
         found.check_history_is_mounted()?;
     }
     if found.contents != Contents::Store {
-        return found.check_is_replaceable(&config.cluster);
+        found.check_is_replaceable(&config.cluster)?;
+        write_superblocks(&config.store.disk, &config.data_dir);
+        return Ok(());
     }
     match Store::stamp_in(&config.data_dir, &config.store) {
         Err(error) if error.code == Code::Corrupt => found.check_is_replaceable(&config.cluster)?,

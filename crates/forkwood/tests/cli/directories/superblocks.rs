@@ -2,6 +2,7 @@
 
 use super::{archives, assert_does_not_start, stop};
 use crate::support::{CLUSTER, Shell, eventually};
+use forkwood_store::superblock::Superblock;
 use serde_json::{Value, json};
 use std::{fs, os::unix::fs::MetadataExt};
 
@@ -43,6 +44,24 @@ fn one_damaged_slot_is_written_again_and_two_need_the_operator() {
         assert_eq!(error_at(&shell, 1), Value::Null);
         stop(&shell);
         shell.ok(&verify);
+    }
+}
+
+#[test]
+fn a_holder_writes_its_own_again_too_and_replaces_its_marker() {
+    let shell = Shell::with_cluster("--voters 1 --holders 1 --copies 1");
+    stop(&shell);
+    let own = || Superblock::of_directory(&shell.path(DATA)).unwrap().server.unwrap();
+    let (server, verify) = (own(), format!("verify --data {DATA}"));
+    flip(&shell, ".", 0);
+    shell.fails(&verify, &["superblock"]);
+    for step in ["true".into(), format!("rm superblock-? && touch server-of-{server}")] {
+        shell.sh(DATA, &step);
+        shell.ok("cluster up --dir c");
+        stop(&shell);
+        shell.ok(&verify);
+        shell.sh(DATA, "test \"$(echo *)\" = 'extents superblock-0 superblock-1'");
+        assert_eq!(own(), server);
     }
 }
 
