@@ -1,6 +1,6 @@
 # A superblock in each volume
 
-**The problem.** A design review classed the 345 bugs of 0.5.0's development, and put 58 down to guessing a directory's identity and contents from its listing. [One function](what-a-directory-is.md) already did the guessing. It went by twelve kinds of empty file in four directories, some of which operators made or deleted by hand. And the storage crates called `Path::exists` or its kin, which take any error for "no", on about 30 lines.
+**The problem.** A design review classed the 345 bugs of 0.5.0's development, and put 58 down to guessing a directory's identity and contents from its listing. [One function](what-a-directory-is.md) already did the guessing. It went by over a dozen kinds of empty file in four directories, some of which operators made or deleted by hand. And the storage crates called `Path::exists` or its kin, which take any error for "no", on about 30 lines.
 
 ## What was built
 
@@ -34,10 +34,24 @@
 | [A voter was filled on an empty mount point](bugs/upgraded-voters-history-is-not-missed.md) | Yes | A refusal: the chain's old stamps say who was once a follower |
 | [A restored archive's first moments](bugs/starting-archive-says-pruned.md) | Yes, in 3 reads of 60 | A refusal until it has heard the log |
 
+## What it cost, and what was checked
+
+**The server's crates grew by about 510 lines,** where the review had estimated 700 fewer and the goal was fewer. That is `git show --numstat` of the crates' `src/`: 84 for the lint and two of the wrong answers, and 425 for the superblock. `directory/` went from 1,267 lines to 1,162, of which 49 are new, for `adopt`. Against that stand the record (233), the translation of markers (126), the migrator's call (40) and the command (50). The review had counted on deleting the checks of late mounts, strangers' files and copied directories. But each guards a promise that a test checks, and a record only changes where they look: an empty mount point has no superblock either.
+
+| Check | Result |
+|---|---|
+| A power cut at each call of the migration, on embedded stores and archives of 0.3.0, 0.4.0 and 0.5.0 | Each image says the same, and opens |
+| All five released programs on migrated embedded stores, and 0.5.0 on a voter, an archive and a holder | Each refuses by the format's version |
+| The [operators' generator](operator-generator.md), with releases 0.2.0 to 0.5.0 given | 63 of 64 new seeds passed. The other fails on the code before too: the generator left out the changelog's step of naming the cluster in an old client's config, and now takes it |
+| 49 of the testers' scripts on directories, archives, backups and upgrades | 47 hold. Two wait for an archive to be ready while it lacks what another has, and fail alike on the code before |
+
+**Not done.** Old formats are still known outside the migrator: fields that an older stamp or log entry lacks are read in place, and `inspect.rs` knows what a cut copy of 0.1.0 and an unmarked server of 0.2.0 look like. `upgrade` detects no further condition of the changelog's. Of what was kept for old programs, the message for 0.1.0's clients and untagged cursors are gone. `upgrade` still changes the config last, since after a failed upgrade only the old release can read the only copy of a part.
+
 ## Wrong guesses
 
 - **That old data could be translated volume by volume.** Release 0.3.0 left copied directories with two servers' ties, which only the directory's own ties resolve. So a volume's markers are read with its directory's, and go first.
 - **That a copied state leaves a trace.** The chain file is copied byte for byte, and the log's start is purged. What it does keep is every stamp.
 - **That the chain's version barred 0.5.0 already.** A test said so, but it tried version 1, and 0.5.0 reads 2. The fixture of 0.5.0 showed it. The chain and the log are now of version 3, and a holder's own file of version 2.
 - **That mending at a start is enough.** A test deletes every file of a running store's `layers/`. It had spared the empty ones.
+- **That every server passes through one start.** A holder has no store, so its marker was never replaced. Trying the released program on a migrated holder showed it.
 - **That any opening may migrate.** `export` and `run` opened a stopped server's directory for writing, to finish what a crash had left. That would have barred it to its own release, so they now only read one that has markers.

@@ -195,4 +195,10 @@ def upgrade(w: World, dice: Dice) -> None:
         done = w.offline(dice.sub(server), "upgrade", "--config", server.config)
         if not done.ok:
             raise Violation("does not upgrade", f"{server}: {done}")
+    # The changelog's step for a client's config of 0.3.0 or earlier.
+    client = w.cluster.client.read_text()
+    if "\ncluster = " not in f"\n{client}":
+        lines = w.cluster.members[0].config.read_text().splitlines(keepends=True)
+        name = next(it for it in lines if it.startswith("cluster = "))
+        w.cluster.client.write_text(name + client)
     w.boot_all(dice)
