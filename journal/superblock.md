@@ -22,7 +22,7 @@
 | A list of spans and ranges | No | [The log has those](bugs/missing-span-says-pruned.md), and a list on the volume goes missing with it |
 | **Each member's disk id in the log** | Only a history's, which was there already | See below |
 | When markers are deleted | After the slots are durable, and after the version of `chain` is raised | With neither markers nor a newer chain, releases 0.3.0 to 0.5.0 would take the directory for one of 0.2.0 and adopt any volume |
-| Both slots damaged | A refusal, and `adopt` | Empty files had no content to damage, so this is a new way to need an operator. It takes two faults in one directory while no store is open there, since the scrub writes lost slots again |
+| Both slots destroyed | A refusal, and `adopt` | Empty files had no content to damage, so this is a new way to need an operator. It takes two faults in one directory while no store is open there, since the scrub writes lost slots again |
 
 **Why the log has no id of a data directory.** We looked for a decision that would read it. A voter's is made by the survey and the voters file, which must stay for snapshots. A holder's extents are proved against the chain. For an archive, the log would learn "this is another disk", but what it needs is "the old store ended here", which only the old disk can say. So that fact is what the superblock records, and an empty disk says nothing by having none. An id that nothing reads would have been a second source of truth.
 
@@ -36,7 +36,7 @@
 
 ## What it cost, and what was checked
 
-**The server's crates grew by about 510 lines,** where the review had estimated 700 fewer and the goal was fewer. That is `git show --numstat` of the crates' `src/`: 84 for the lint and two of the wrong answers, and 425 for the superblock. `directory/` went from 1,267 lines to 1,162, of which 49 are new, for `adopt`. Against that stand the record (233), the translation of markers (126), the migrator's call (40) and the command (50). The review had counted on deleting the checks of late mounts, strangers' files and copied directories. But each guards a promise that a test checks, and a record only changes where they look: an empty mount point has no superblock either.
+**The server's crates grew by about 525 lines,** where the review had estimated 700 fewer and the goal was fewer. That is `git show --numstat` of the crates' `src/`: 84 for the lint and two of the wrong answers, and 440 for the superblock. `directory/` went from 1,267 lines to 1,162, of which 49 are new, for `adopt`. Against that stand the record (247), the translation of markers (126), the migrator's call (40) and the command (50). The review had counted on deleting the checks of late mounts, strangers' files and copied directories. But each guards a promise that a test checks, and a record only changes where they look: an empty mount point has no superblock either.
 
 | Check | Result |
 |---|---|
@@ -52,6 +52,7 @@
 - **That old data could be translated volume by volume.** Release 0.3.0 left copied directories with two servers' ties, which only the directory's own ties resolve. So a volume's markers are read with its directory's, and go first.
 - **That a copied state leaves a trace.** The chain file is copied byte for byte, and the log's start is purged. What it does keep is every stamp.
 - **That the chain's version barred 0.5.0 already.** A test said so, but it tried version 1, and 0.5.0 reads 2. The fixture of 0.5.0 showed it. The chain and the log are now of version 3, and a holder's own file of version 2.
+- **That two slots are enough.** A fault test flips three bits in `layers/`, and hit both, so its server never started again. Each slot now has the record eight times.
 - **That mending at a start is enough.** A test deletes every file of a running store's `layers/`. It had spared the empty ones.
 - **That every server passes through one start.** A holder has no store, so its marker was never replaced. Trying the released program on a migrated holder showed it.
 - **That any opening may migrate.** `export` and `run` opened a stopped server's directory for writing, to finish what a crash had left. That would have barred it to its own release, so they now only read one that has markers.

@@ -16,6 +16,8 @@ use std::path::{Path, PathBuf};
 
 const MAGIC: &[u8; 8] = b"FKWDSUPR";
 const FORMAT: u32 = 1;
+/// Each slot has the record so many times, so that flipped bits in both still need no operator.
+const COPIES: usize = 8;
 pub(crate) const SLOTS: [&str; 2] = ["superblock-0", "superblock-1"];
 /// Held from reading a superblock to saving it, wherever another thread may do the same.
 static UPDATING: Mutex<()> = Mutex::new(());
@@ -153,7 +155,8 @@ impl Superblock {
             Err(error) if matches!(error.kind(), InvalidData | IsADirectory) => Err(damaged())?,
             file => file?,
         };
-        match record::open_versioned(&file, MAGIC).ok_or_else(damaged)? {
+        let mut copies = file.chunks(file.len().div_ceil(COPIES).max(1));
+        match copies.find_map(|copy| record::open_versioned(copy, MAGIC)).ok_or_else(damaged)? {
             (FORMAT, body) => postcard::from_bytes(body).map(Some).map_err(|_| damaged()),
             (other, _) => Err(Code::Storage.because(format!(
                 "{} has format {other}, and this build reads {FORMAT}",
@@ -166,7 +169,18 @@ impl Superblock {
     pub fn verify(dir: &Path) -> Result<()> {
         let places = [Place::Data, Place::Base, Place::Layers, Place::History];
         let mut slots = places.iter().flat_map(|it| SLOTS.map(|slot| it.within(dir).join(slot)));
-        slots.try_for_each(|slot| Self::in_slot(&slot).map(drop))
+        slots.try_for_each(|slot| Self::check_slot(&slot).map(drop))
+    }
+
+    /// Whether that slot is there. It fails unless each of its copies is sound.
+    fn check_slot(path: &Path) -> Result<bool> {
+        let Some(found) = Self::in_slot(path)? else { return Ok(false) };
+        let is_whole = Disk::read_only().read(path)? == found.sealed();
+        if is_whole { Ok(true) } else { Err(record::damaged(path.display().to_string())) }
+    }
+
+    fn sealed(&self) -> Vec<u8> {
+        record::sealed_versioned(MAGIC, FORMAT, self).repeat(COPIES)
     }
 
     /// Whether the slots of `volume` are there, and none of them is sound.
@@ -193,7 +207,7 @@ impl Superblock {
     /// For a store that has been open since it had this one: writes again each slot that is lost.
     pub fn put_back(&self, disk: &Disk, dir: &Path) -> Result<()> {
         let volume = self.place.within(dir);
-        let is_sound = |slot: &&str| matches!(Self::in_slot(&volume.join(slot)), Ok(Some(_)));
+        let is_sound = |slot: &&str| Self::check_slot(&volume.join(slot)) == Ok(true);
         if SLOTS.iter().all(is_sound) {
             return Ok(());
         }
@@ -203,7 +217,7 @@ impl Superblock {
     }
 
     pub(crate) fn save_in(&self, disk: &Disk, volume: &Path) -> Result<()> {
-        let sealed = record::sealed_versioned(MAGIC, FORMAT, self);
+        let sealed = self.sealed();
         for slot in SLOTS.map(|slot| volume.join(slot)) {
             if !Disk::read_only().read(&slot).is_ok_and(|found| found == sealed) {
                 disk.write_atomic(&slot, &sealed)?;

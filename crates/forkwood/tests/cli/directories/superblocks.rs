@@ -25,19 +25,24 @@ fn error_at(shell: &Shell, block: u64) -> Value {
 }
 
 #[test]
-fn one_damaged_slot_is_written_again_and_two_need_the_operator() {
+fn damaged_slots_are_written_again_unless_nothing_is_left_of_either() {
     let (shell, verify) = (with_an_archive(2), format!("verify --data {DATA}"));
     shell.commit_blocks(CLUSTER, 1..=6);
     stop(&shell);
-    for slot in [0, 1] {
-        PLACES.iter().for_each(|place| flip(&shell, place, slot));
+    let wipe =
+        |place: &str, slot: u8| shell.write(&format!("{DATA}/{place}/superblock-{slot}"), "");
+    for wiped in [0, 1] {
+        for place in PLACES {
+            wipe(place, wiped);
+            flip(&shell, place, 1 - wiped);
+        }
         shell.fails(&verify, &["superblock"]);
         shell.ok("cluster up --dir c");
         stop(&shell);
         shell.ok(&verify);
     }
     for place in PLACES {
-        [0, 1].into_iter().for_each(|slot| flip(&shell, place, slot));
+        [0, 1].into_iter().for_each(|slot| wipe(place, slot));
         assert_does_not_start(&shell, "c/node-2", "forkwood adopt --volumes");
         shell.ok(&format!("adopt --volumes --data {DATA}"));
         shell.ok("cluster up --dir c");
