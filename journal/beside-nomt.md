@@ -29,9 +29,25 @@ fifth they would make a trie two levels deeper.
 
 ## Results
 
-**Neither target has been measured yet.** Both stores run and pass the check on 100,000 keys, but
-only in a debug build on a busy machine, which says nothing of their rates. These want a quiet
-machine. Run each three times in turn, and NOMT also with `--warm-up`:
+**Neither target has been measured as it is stated.** These runs are far smaller, and noisy: 4 million
+keys and 20 blocks, in turn, on four shared cores of a machine whose load went from 50 to 105.
+
+| Writes a second | First | Second | Third |
+|---|---|---|---|
+| Forkwood, until the last commit | 143,000 | 127,000 | 119,000 |
+| Forkwood, with its folding done | 93,000 | 90,000 | 83,000 |
+| NOMT | Cut off after 40 s | 37,000, with `--warm-up` | 29,000 |
+
+That is 2.4 and 2.8 times NOMT's rate, and every value was right. Do not quote it. NOMT's direct writes
+met a busy virtual disk, its settings were hardly tuned, and the run that was cut off may have left
+it with only half of the keys. The program does not notice a load that was cut short.
+
+Transfers had one run, with BLAKE3, 2 million leaves and blocks of 40,000. With three voters and the
+generator on the same four cores it committed 15,000 a second, and no answer was wrong. The servers
+took 117 µs of CPU a transfer and the generator 16. So 100,000 a second would take 13 cores, if a slot
+could keep that many busy.
+
+The real runs want a quiet machine. Make each three times in turn, and NOMT's also with `--warm-up`:
 
 ```sh
 versus() { cargo run --release --manifest-path standalone/versus-nomt/Cargo.toml -- "$@"; }
