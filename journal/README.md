@@ -37,6 +37,8 @@ manual](../README.md#documentation) describes the product as it is today.
 | Hashing | [hash-kernel](hash-kernel.md) | How to make 440,000 Poseidon2 hashes a block cheap |
 | | [builders](builders.md) | What a builder's hashing must cost, and what is done while its client is away |
 | | [hashing-in-the-round](hashing-in-the-round.md) | What a builder's server does while it waits for the holders, and a design for the rest |
+| | [reply-by-reply](reply-by-reply.md) | How a builder's write is hashed as each holder replies, and why it is not answered early |
+| | [choice-of-hash](choice-of-hash.md) | Where a state's hash lives, who refuses x + p, and each hash's speed |
 | | [many-moments](many-moments.md) | How a prover's witnesses fill the vector lanes |
 | | [stored-levels](stored-levels.md) | Which levels to store, and which to recompute |
 | | [padding](padding.md) | How to make Aztec's empty leaves nearly free |
@@ -80,6 +82,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [revocation-in-the-log](revocation-in-the-log.md) | How a revocation reaches a server that was down |
 | | [operators-commands](operators-commands.md) | How an operator's command takes effect once |
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
+| | [sick-links](sick-links.md) | How a link that loses large packets becomes a dead one |
 | | [archive](archive.md) | How every old block stays readable, at no cost in memory |
 | | [following-the-chain](following-the-chain.md) | How an indexer learns what happened, and what each block changed |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
@@ -92,6 +95,9 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [look-ahead](look-ahead.md) | How queued requests share a round that none of them waits for |
 | | [quickest-copy](quickest-copy.md) | When a server leaves its own copy, and when it asks two |
 | | [cheaper-messages](cheaper-messages.md) | When rounds leave, what a message and a search cost, and what a one-core holder needs |
+| | [one-encoding](one-encoding.md) | What is left in a message to a holder, and what each step saved |
+| | [holders-and-their-disks](holders-and-their-disks.md) | How many threads a holder's read wakes, and how folds and scrubs give way |
+| | [the-beat](the-beat.md) | When rounds leave, when a reply is late, and how holders with a tail are avoided |
 | | [slow-holders](slow-holders.md) | How overload stays stable, and what does not shorten a round |
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
 | | [last-write-to-commit](last-write-to-commit.md) | What is in series between a builder's last write and the commit, and how a slot is timed |
@@ -116,6 +122,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
 | | [python-package](python-package.md) | How Python gets blocking and asyncio calls from the Rust client |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
+| | [building-through-a-view](building-through-a-view.md) | How a builder fetches once, names its key list, and waits for a late block |
 | | [large-and-deep-blocks-in-views](large-and-deep-blocks-in-views.md) | How a view's cache, key list and dry run are sized by need |
 | | [branches](branches.md) | How a builder tries many ways on from a half-built block for the traffic of one |
 | | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |
@@ -126,6 +133,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [write-digests](write-digests.md), [readers-secrets](readers-secrets.md) | How validators avoid uploading the same block, and learn nothing of other readers' writes |
 | | [tree-digests](tree-digests.md) | How a validator names a published block, whatever its cuts and encoding |
 | | [placement](placement.md) | Which server takes a fork |
+| | [moves](moves.md) | Which moves of forks between servers pay |
 | | [slow-machines](slow-machines.md) | How a slow machine is told from a busy one, and why load reports are not in the heartbeat |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |
 | | [cold-base](cold-base.md) | What a read from disk costs, and how to keep the index in memory |
@@ -148,6 +156,8 @@ manual](../README.md#documentation) describes the product as it is today.
 | Measuring | [load-generator](load-generator.md) | How to load a cluster and check its answers |
 | | [auditing-fast-runs](auditing-fast-runs.md) | How to check blocks that are pruned before the run ends, and whose clock a history keeps |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
+| | [where-the-time-goes](where-the-time-goes.md) | The full peak on 500 machines beside its limit: who waits, and for what |
+| | [beside-nomt](beside-nomt.md) | The embedded store against a peer, and transfers a second with BLAKE3 |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md), [figures-before-0.4.0](figures-before-0.4.0.md) | What the first version did, and the releases |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md), [its figures](figures-of-the-strided-base.md), [rehearsals](rehearsals.md), [large-run](large-run.md), [cost-of-the-last-features](cost-of-the-last-features.md) | Where a slot's time goes on five machines, and on many |
 | | [ways-in](ways-in.md) | What the same work costs through each client, and beside Aztec |
@@ -164,6 +174,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [documents-against-the-product](documents-against-the-product.md) | What became of the manual's contradictions, warnings and dropped promises |
 | | [bugs/](bugs/) | One file for each bug that testers found since 0.2.0: how it showed, its cause, its fix and what that cost |
 | | [what-a-directory-is](what-a-directory-is.md) | How every command decides what it may create, resume or replace |
+| | [superblock](superblock.md) | What replaced the marker files, and why the log has no id of a data directory |
 | | [steps-and-roots](steps-and-roots.md) | Why forks with equal roots share hashes, but never steps |
 | | [certificates-and-membership](certificates-and-membership.md) | How removals and restores end the rights of old keys |
 | | [inherited-authorities](inherited-authorities.md) | How a restored cluster tells old certificates from new ones with the same names |

@@ -6,7 +6,6 @@ The README's known issues have the bugs that testers showed, and each has a file
 
 Each was shown on real processes, and passed without its trigger. None has a fix or a test.
 
-- [A passing stat error makes a running holder drop sound extents until a restart](bugs/failed-stat-drops-sound-extents.md)
 - [A late mirror with a flipped bit in an old header retries for ever](bugs/late-mirror-never-mends-old-header.md)
 - [While any one voter is dead, a late mirror never turns to the archive](bugs/late-mirror-waits-for-dead-voter.md)
 - [`forkwood mirror` drops an archive's `via`, so a late mirror cannot catch up](bugs/mirror-drops-archives-via.md)
@@ -42,14 +41,14 @@ These were only read, or seen once.
 - One failed read of its crowns leaves a kept holder failing `verify` until its next fold.
 - A whole base that 0.4.0 left unread beside a copied top is not used again. Unread parts that are folded further than that top are used only from a start after the top has passed them. The files stay until the holders have every extent.
 - `admin remove` of a stopped holder was twice seen to wait, just after a change of leader.
-- A history that lacks only [its archive's last second](bugs/missing-span-says-pruned.md) is believed, if the data directory is replaced too.
-- A voter that [copied the state onto an empty mount point](bugs/upgraded-voters-history-is-not-missed.md) under 0.4.0 or 0.5.0 is believed to have had no history from 0.2.0.
-- A restored archive that starts on an empty mount point beside its founders may call a block pruned, in the milliseconds before it has acted on their `ExpectHistory`.
 - An emptied archive whose only donor has a damaged block is never ready, and its reason does not say why.
 - A holder that restarts while it waits for its successors forgets that wait. Without a drain, `status` shows a stopped holder's last heartbeat for up to 5 s.
 - Voters that lack the holders' layers, as former archives do, are ready. `admin lost` and the removal of a follower do not check who has those layers.
 - A Rust or Python `ExecutorView::at` that is opened during an outage may say `unavailable` for good.
 - A verifier that loads a 0.5.0 state's own genesis file refuses that state's padding, unless `aztec_padding` is added.
 - Holders of 0.4.0 start on data that 0.5.0 has used.
-- A holder's `Files::has` takes a failed look-up for an absent directory, also where it moves one.
 - Extents twice stayed short after their holders had started under passing read errors.
+- A snapshot of an archive's data directory and history [speaks as the old disk did](bugs/empty-disk-vouches-for-a-gap.md), so blocks that it lacks and that were never logged may be called pruned. Only logging each append beforehand would close that.
+- If every copy of an extent loses its `crowns` while every voter needs it to replay its log, [the cluster waits for ever](bugs/wary-follower-takes-no-orders.md). This was shown, and is beyond the guarantees.
+- A server that takes a published layer no longer hashes the new roots, so a bit that flips in the origin's memory after its hashing is caught only by the audit.
+- Past about 70,000 transfers, the later parts of a named key list reach other servers late.
