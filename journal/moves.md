@@ -23,12 +23,12 @@ TypeScript never moved in mid-block.
 
 ## Measured
 
-In [the rig of the beat](the-beat.md#how-it-was-measured), 16 validators had three servers. Their links were 3 ms slower for one second in three. Cells are medians of two or three slots.
+In [the rig of the beat](the-beat.md#how-it-was-measured), 24 validators had three servers of four cores. Their links were 3 ms slower for one second in three. Cells are medians of only two and four slots, with times in ms.
 
-| The slow spells are | Moves before | Now | Last validator in ms: before | Now | With no moves |
+| The slow spells are | Moves before | Now | Mean; last validator before | Now | With no moves |
 |---|---|---|---|---|---|
-| The same on all servers | 10 | **0** | 6,056 | 5,914 | 5,707 |
-| Each server's own | 6 | 7 | 5,841 | 6,040 | 5,610 |
+| The same on all servers | 40 | **0** | 3,145; 3,601 | 3,095; 3,439 | 3,361; 3,612 |
+| Each server's own | 26 | 30 | 3,241; 3,692 | 3,184; 3,748 | 3,257; 3,590 |
 
-**The counts hold, and the times show little.** The three servers shared three cores, which were full, so a quicker link could gain nothing and a replay cost all. They do show that a move loses where servers have no cores to spare.
-Whether the moves that remain pay on real hosts is still open.
+**The counts hold, and the times show nothing.** Even where another server was quicker, moving did not shorten the last chain in spells of a second. An earlier rig had 16 validators on servers whose three cores were full. There the moves also fell from 10 to 0 in common spells, and no moves at all was quickest by 0.2 to 0.4 s.
+So the mid-block move is kept only for a server that stays slow. Whether it pays on real hosts is still open.

@@ -44,10 +44,24 @@ The table below is from the commit "Keep the lints off a rig of the journal": on
 | All, and every round to two copies | 2,280 | 2,403 (2,310 to 2,783) | 226 | 893 | 8.8 |
 
 So the last validator gains 0.5 s: about 0.23 by rule 1, 0.19 by rule 2, and 0.14 by either rule 3 or the margin, which do not add up with only two copies. The builder's time did not change beyond its noise.
-The kept share of 0.75 lies between the two that were timed. **Messages did not fall: they rose by a tenth or so,** mostly for rule 2.
+The kept share of 0.75 lies between the two that were timed. **Messages did not fall: they rose by a tenth to a fifth,** mostly for rule 2.
 
 **Beside divergent validators,** 15% of them from a tenth of the block on, the old rules took 3,324 ms for the mean and 4,823 (3,962 to 4,976) for the last. Rule 1 took 3,017 and 4,457, and all rules 3,053 and 4,504 (3,954 to 5,184).
 The prototype that waited for half of the *clients* lost there, since it waited for those that came late. Rule 1 counts rounds, and never waits long.
+
+**With the rules as kept,** but for the exception below, and blocks of half the size. On the left are three copies on stormy hosts, a fifth with bad disks, in 11 or 12 slots of each. On the right are 150 validators with no delay line, on eight cores that are full, in about 20 slots of each.
+
+| Each row adds to the one above | Storm: mean; last (worst) | Messages | Full cores: mean; last (worst) | Messages | Fork servers' CPU, s |
+|---|---|---|---|---|---|
+| The old rules | 1,627; 1,771 (2,402) | 4.6 | 2,224; 2,405 (3,261) | 1.5 | 13.5 |
+| Rules 1 and 2 | 1,495; 1,610 (1,846) | 5.2 | 2,179; 2,348 (3,347) | 1.5 | 13.3 |
+| Rule 3 | 1,330; 1,388 (2,499) | 5.5 | | | |
+| The margin | 1,291; 1,355 (2,212) | 5.6 | | | |
+| The mean | **1,286; 1,341** (2,832) | 5.6 | **2,344; 2,547** (3,784) | 1.8 | 14.0 |
+
+The storm's medians fall by a quarter. Its worst slots did not, and we did not trace them. The builder gained nothing, since it already asks two copies.
+
+**Wrong guess: that a tenth of late replies costs nothing.** Where the holders share the server's full cores, rules 3 and 4 lost 8%. So a holder that has answered within 0.6 ms in the last 10 s keeps the old wait of four round trips, and is left only for one that is twice as quick. **That exception was not timed.** It also applies on a very quick network.
 
 **Simulated,** as mean and 99th percentile in ms. A packet takes 30 µs in the storm, and 40 otherwise.
 

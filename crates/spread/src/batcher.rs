@@ -213,7 +213,7 @@ impl State {
         queue.round_trip = (queue.round_trip * 7 + took.min(most)) / 8;
         self.replied_at = Some(now);
         if lane == 0 {
-            let typical = self.pace.note(took, now);
+            let typical = self.pace.note(took, now).filter(|_| !self.pace.was_near(now));
             queue.late_after = typical.map(|typical| lateness.lock().of_small(took, typical));
         } else if took > 2 * *queue.late_after.insert(lateness.lock().of_large(took)) {
             self.slow_in_bulk_at = Some(now);

@@ -16,7 +16,8 @@ const MOST_WEIGHT: u32 = 4;
 const NEAR: Duration = Duration::from_micros(600);
 /// It stays near for this many messages after such a reply.
 const NEAR_MESSAGES: u64 = 64;
-/// A holder is left only for one that saves a tenth of its round trip, and this much more.
+/// A holder is left only for one that saves a tenth of its round trip, and this much more. One
+/// that [was near](Pace::was_near) is left only for one that saves half.
 const MARGIN: Duration = Duration::from_micros(150);
 /// After this long without a sample nothing is known, and a server goes back to its own copy.
 const SAMPLE_LIFE: Duration = Duration::from_secs(10);
@@ -36,6 +37,7 @@ pub(super) struct Pace {
     noted_at: Option<Instant>,
     messages: u64,
     near_until_message: u64,
+    near_at: Option<Instant>,
     last_trial_message: u64,
     trials: usize,
 }
@@ -48,6 +50,7 @@ impl Pace {
         self.messages += 1;
         if round_trip <= NEAR {
             self.near_until_message = self.messages + NEAR_MESSAGES;
+            self.near_at = Some(now);
         }
         let mut sorted = [Duration::MAX; TYPICAL_SAMPLES];
         sorted.iter_mut().zip(&self.round_trips).for_each(|(to, from)| *to = *from);
@@ -70,9 +73,16 @@ impl Pace {
         (is_fresh && self.round_trips.len() >= MIN_SAMPLES).then_some(self.mean)
     }
 
+    /// Whether it may share this server's cores. Its delays are then this server's own queues, which
+    /// more messages only lengthen.
+    pub fn was_near(&self, now: Instant) -> bool {
+        self.near_at.is_some_and(|at| now < at + SAMPLE_LIFE)
+    }
+
     /// The mean round trip below which another copy is the better one, if there is any such.
     pub fn to_beat(&self, now: Instant) -> Option<Duration> {
-        self.mean(now).filter(|it| *it > NEAR).map(|it| it * 9 / 10 - MARGIN)
+        let limit = |it| if self.was_near(now) { it / 2 } else { it * 9 / 10 - MARGIN };
+        self.mean(now).filter(|it| *it > NEAR).map(limit)
     }
 
     /// Whether the round that this holder is about to get should try another copy too, and whose
