@@ -88,7 +88,7 @@ describe('genesis', { concurrency: 4 }, () => {
 
   test('a cluster with another hash is refused', async (context) => {
     const bed = Bed.for(context);
-    const cluster = await bed.cluster('--voters', 1, '--profile', 'aztec-5', '--hash', 'sha256');
+    const cluster = await bed.cluster('--voters', 1, '--hash', 'sha256');
     await assert.rejects(run(bed, '--cluster', cluster), /the hash sha256.*poseidon2/);
   });
 

@@ -82,7 +82,7 @@ describe('nodes', { concurrency: 4 }, () => {
 
     await Promise.all([sync(first, old), sync(lagging, old)]);
     for (const { call } of [first, lagging]) await call('UnwindBlocks', { toBlockNumber: 30 });
-    await assert.rejects(sync(lagging, replacement), /admin/);
+    await assert.rejects(sync(lagging, replacement), /`sequencer`/);
     await sync(first, replacement);
     await sync(stale, old);
     await stale.call('UnwindBlocks', { toBlockNumber: 30 });
