@@ -109,3 +109,20 @@ test('a validator loads a list by name from whichever server has it, or else not
     assert.equal(await missesWith(wrong), 2);
   }
 });
+
+test('a list that is named before the last seal is answered reaches the servers', async () => {
+  await using builder = await ExecutorView.open(direct);
+  builder.put(MAP, slot(0), field(7));
+  const sealed = builder.seal();
+  // The cache has it, so it waits for no server.
+  await builder.get(MAP, slot(0));
+  const name = await builder.publishNamedKeys();
+
+  await using validator = await ExecutorView.open(direct, { proposal: (await sealed).id });
+  // It gives up after 0.4 s, which a busy machine may need.
+  await until(async () => {
+    await validator.loadNamed(name);
+    return validator.fetches.keys === 1;
+  });
+  assert.deepEqual([await validator.get(MAP, slot(0)), validator.fetches.misses], [field(7), 0]);
+});

@@ -261,13 +261,19 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    */
   publishKeys(): KeyList {
     const list = this.keysRead();
-    const parent = this.client.atParentOf(this.fork, { toValidators: true });
-    for (const [tree, keys] of Object.entries(list)) {
-      for (let at = 0; at < keys.length; at += KEYS_PER_READ) {
-        // A server that misses it is sent the list by a validator.
-        parent.publishKeys(tree, keys.slice(at, at + KEYS_PER_READ)).catch(() => {});
-      }
-    }
+    const parts = Object.entries(list).flatMap(([tree, keys]) =>
+      Array.from({ length: Math.ceil(keys.length / KEYS_PER_READ) }, (_, nth) => ({
+        tree,
+        keys: keys.slice(nth * KEYS_PER_READ, (nth + 1) * KEYS_PER_READ),
+      })),
+    );
+    const send = () => {
+      const parent = this.client.atParentOf(this.fork, { toValidators: true });
+      return Promise.all(parts.map(({ tree, keys }) => parent.publishKeys(tree, keys)));
+    };
+    // A list is kept for its parent, which has no name while its seal is under way. A server that
+    // misses it is sent the list by a validator.
+    this.#base.parent.view.then(send).catch(() => {});
     return list;
   }
 

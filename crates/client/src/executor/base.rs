@@ -244,11 +244,6 @@ impl BaseReader {
         pending
     }
 
-    /// What the view reads, unless a seal is under way or has failed.
-    pub fn parent_now(&self) -> Option<Parent> {
-        self.state.lock().parent.get().flatten()
-    }
-
     /// What the view reads until its next seal.
     pub fn parent(&self) -> Arc<ParentCell> {
         self.state.lock().parent.clone()

@@ -103,16 +103,20 @@ impl BaseReader {
     /// Sends a key list to one server, which passes it on. Nobody waits for this, since a server
     /// that misses it is sent the list by a validator.
     fn announce(&self, list: &KeyList) {
-        let Some(parent) = self.parent_now().filter(|_| !list.0.is_empty()) else { return };
+        if list.0.is_empty() {
+            return;
+        }
         for (ops, weight) in cut_into_requests(reads_of(&list.0, listed).map(Op::Read).collect()) {
-            let client = self.client().clone();
+            let (client, parent) = (self.client().clone(), self.parent());
             tokio::spawn(async move {
+                // A list is kept for its parent, which has no name while its seal is under way.
+                let parent = parent.wait().await.ok()?;
                 let request = wire::encode_reads(parent, &ops, weight.request_bytes);
                 let send = |turn: Turn| {
                     let request = request.clone();
                     async move { turn.connection().await?.unary(wire::PUBLISH_KEYS_PATH, request).await }
                 };
-                client.on_first_with(Some(parent), Purpose::Fork, send).await
+                client.on_first_with(Some(parent), Purpose::Fork, send).await.ok()
             });
         }
     }

@@ -161,3 +161,27 @@ async fn a_validator_loads_a_list_by_name_from_whichever_server_has_it_or_else_n
         assert_eq!(validate(0, name, &slots[90..110]).await, 20);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_that_is_named_before_the_last_seal_is_answered_reaches_the_servers() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let builder = ExecutorView::open(&client, None).await.unwrap();
+    builder.put(MAP, slot(0), 7.into()).unwrap();
+    cluster.proxy(1).set_paused(true);
+    let sealed = builder.seal();
+    // The cache has it, so it waits for no server.
+    builder.get(MAP, slot(0)).await.unwrap();
+    let name = builder.publish_named_keys().unwrap();
+    cluster.proxy(1).set_paused(false);
+
+    let validator = ExecutorView::open_proposal(&client, sealed.await.unwrap().id).await.unwrap();
+    // It gives up after 0.4 s, which a busy machine may need.
+    until(async || {
+        validator.load_named(&name).await;
+        validator.fetches().keys == 1
+    })
+    .await;
+    assert_eq!(validator.get(MAP, slot(0)).await, Ok(Some(7.into())));
+    assert_eq!(validator.fetches().misses, 0);
+}
