@@ -61,6 +61,35 @@ The first four were unit tests of the inference from issuers' names. They and th
 | `cli::followed_backup`, `cli::restoring_from_several`, `server::{events, support}`, `golden.rs`, the unit tests of `histories.rs`, and the planted `mirror-copies-again` | They follow a format or a signature | No assertion changed |
 | The script that showed [a late server's need of `[migration]`](bugs/late-server-needs-deleted-table.md) | It sets `dead_after_ms` to 10 s | As strict. It still fails on 0.4.0, with the same error |
 
+## The slot, the hashes and the superblock (131a0a21 to 61db7377)
+
+These were found by comparing the text of every Rust test before and after, and not only from their authors' lists. The tester who read them also made the mends that are named.
+
+| Test | Now | Verdict |
+|---|---|---|
+| `beat::few_rounds_never_wait_and_more_leave_together_after_a_round_trip` | Four tests of [the new beat](the-beat.md) | As strict for the few and for sharing. Hanging rounds had lost their test, and have `rounds_that_hang_hold_up_a_client_whose_own_are_answered_for_a_few_flights_only`. **The promise is weaker:** a hundred that hang cost another client up to half a flight a round for eight flights, where they cost nothing |
+| Four runs in `routes::tests` | They keep their limits, but for a second run of 3,000 rounds | **Weaker, and mended in part.** The first run was not bounded. It may now take 1% longer than with the own copy alone, and 2% more messages than the second. The own copy gets as few as 11.1 of its 13 messages, where 12.9 was asked |
+| "A little further" there | It is 0.1 ms, where it was 0.5 | **Weaker by design.** A copy that is 0.5 ms further is now left. `a_copy_at_the_margin_costs_no_time_and_no_messages_whether_it_is_left_or_not` keeps that case and its limit on messages |
+| `replay::a_fork_stays_where_it_is_while_every_server_is_sluggish`, which is new | The same | Sound. Its author saw it pass with the comparison's result ignored. But a comparison that is lost also clears the server's mark, which alone keeps the fork. With the comparison taken out it fails, with four moves in each of three runs |
+| `a_slow_server_is_left_unless_the_others_are_further_than_it_is_slow`, in Rust and TypeScript | The slow server is on another machine | As strict for those. One on the client's machine is [kept by design](moves.md), and has a test of its own |
+| `publishing::validators_that_come_before_the_block_…` and `a_server_that_is_short_of_memory_…` | The validators' server is unwell, so it checks no share of the proof | **Weaker, and mended** for the first, since a well server is the usual case. `nor_is_a_key_searched_for_if_their_server_checks_a_share_of_the_proof` runs it on one. Waiting for the announcement in place of the fetches is as strict, and so is waiting for a whole layer |
+| `publishing::a_layer_leaves_before_its_proof_and_counts_only_with_the_digest_in_the_log` | `a_layer_is_staged_without_a_verdict_…` | As strict for the digest. **Weaker in one point:** it shows that a receiver needs no verdict, but would pass if the origin kept the layer until its proof had ended. That would cost only time |
+| `waiting::steps_open_before_their_root_…` | It gives the spoiled steps a checksum that holds | As strict |
+| `waiting::nothing_opens_on_a_proof_that_is_not_of_the_base` | `nothing_opens_on_a_proof_that_was_spoiled_on_its_way`, and `checkers::one_stale_record_on_the_origin_reaches_no_answer_and_no_block` | As strict for the wire and the origin's disk. It was renamed, since it now tests a checksum. **The promise is weaker:** a receiver [no longer hashes a proof to the base's root](hashing-a-block-once.md), so nothing refuses one that was spoiled in its sender's memory after the check |
+| `proof::tests`, `model::republishing` | They hash the spoiled leaves themselves; it counts a layer by its last part | As strict |
+| `a_cut_has_the_same_bytes_wherever_the_pieces_end` | `the_slices_are_the_bytes_and_none_passes_for_another` | As strict for what is left, since nothing cuts across pieces now |
+| `rounds::a_request_of_many_long_writes_asks_for_each_key_once_in_full_rounds` | Three shapes of keys | As strict. Descending keys must all be asked for, and take exactly the old 48 rounds. Random ones must take fewer |
+| The tests of `peer::rpc`, `peer::frames` and `peer::links` | The same names, most in `connection::tests` | As strict, with the same limits. They use a pipe in place of TCP |
+| `inventories::with_two_spans`, and `an_emptied_archive_is_not_believed_for_having_copied_its_first_block` | The operator runs `adopt --gaps` | As strict. The archive that must not be believed gets no such word. A gap without it is [no longer believed](bugs/empty-disk-vouches-for-a-gap.md), which `superblocks::a_gap_is_believed_of_the_disk_that_has_skipped_it_or_of_the_operator` shows |
+| `histories::a_gap_is_believed_only_of_a_new_store_…` | `…_only_of_the_disk_that_skipped_it_…` | Stricter, by two cases |
+| `directories`, `volumes` and `old_data` | Superblocks in place of markers, and `adopt` in place of `touch` and `rm` | No assertion changed in meaning. Giving up a history now takes a stop. `used_hosts` refuses a user's `superblock-0`, and keeps a user's `has-history` |
+| `small_files` | It skips `*.tmp` | As strict. Nothing reads those |
+| `earlier_programs` | It reads as version 2 | Stricter |
+| `survivors::no_number_and_no_cursor_…` | A cursor of 0.3.0 is refused | Changed by design. The changelog gives that step |
+| `admission::a_revoked_key_that_forges_a_voters_answer_is_not_served`, which was expected to fail | `a_wary_server_knows_a_voter_by_its_certificate_…`, and one in `retired_keys::starts` | Stricter. What [still stands](bugs/starting-server-believes-a-forger.md) has its own test that is expected to fail |
+| `bad_input::a_field_is_1_to_64_hex_digits_below_the_modulus` | p and more now parse | Changed by design, with a step in the changelog. The refusal is tested where it now happens |
+| `each_role_may_do_its_own_and_no_more`, `large_views`, `meanwhile`, `fetched`, the model tests and `golden.rs` | They gain a role, a hash or a refusal, or follow a signature | No assertion was lost. The changed bytes were in no release |
+
 ## The testers' older scripts
 
 Of 251 scripts of bugs that earlier releases fixed, 245 held unchanged on 602eaa98. Four others rest on behaviour that was changed on purpose, and hold with the edit below. The one who made the changes also made these edits, except for the last, which two independent model testers wrote and checked.

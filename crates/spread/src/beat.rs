@@ -159,6 +159,23 @@ mod tests {
     }
 
     #[test]
+    fn rounds_that_hang_hold_up_a_client_whose_own_are_answered_for_a_few_flights_only() {
+        let (mut beat, mut now, flight) =
+            (Beat::default(), Instant::now(), Duration::from_micros(FLIGHT_US));
+        beat.note(flight);
+        (1..=100).for_each(|client| beat.add(client, [client], now));
+        assert_eq!(beat.take_due(now).len(), 100);
+        for round in 0..50 {
+            beat.add(0, [0], now);
+            let wait = beat.due_at().unwrap() - now;
+            assert!(wait <= flight / 2 && (round < 8 || wait.is_zero()), "{round}: {wait:?}");
+            assert_eq!(beat.take_due(now + wait), [0]);
+            beat.note(flight);
+            now += wait + flight;
+        }
+    }
+
+    #[test]
     fn a_round_that_gets_no_company_waits_only_briefly_however_slow_the_holders() {
         let (mut beat, start) = (Beat::default(), Instant::now());
         (0..500).for_each(|_| beat.note(Duration::from_secs(1)));

@@ -69,10 +69,13 @@ impl Simulation {
         outcome
     }
 
-    /// The means once the change has lasted for a run.
+    /// The means once the change has lasted for a run. That run may stray, but at next to no cost.
     fn settle(&mut self, name: &str, extra_ms: impl Fn(u64, f64) -> f64) -> Outcome {
-        self.run(name, &extra_ms);
-        self.run(name, extra_ms)
+        let (first, settled) = (self.run(name, &extra_ms), self.run(name, &extra_ms));
+        assert!(first.ms < 1.01 * first.own_ms, "{first:?}");
+        assert!(first.messages < 1.02 * settled.messages, "{first:?}");
+        assert!(first.own_messages > 0.8 * settled.own_messages, "{first:?}");
+        settled
     }
 }
 
@@ -110,6 +113,12 @@ fn holders_that_stall_in_a_few_of_their_replies_are_left() {
     let stall_ms = |holder, draw| 10.0 * f64::from(is_bad(holder) && draw < 0.2);
     let outcome = Simulation::new(15).run("bad disks", stall_ms);
     assert!(outcome.own_ms > 6.5 && outcome.ms < 4.0 && outcome.messages < 13.6, "{outcome:?}");
+}
+
+#[test]
+fn a_copy_at_the_margin_costs_no_time_and_no_messages_whether_it_is_left_or_not() {
+    let outcome = Simulation::new(15).run("margin", |holder, _| 0.5 * f64::from(holder < WIDTH));
+    assert!(outcome.ms <= outcome.own_ms && outcome.messages < 13.6, "{outcome:?}");
 }
 
 #[test]

@@ -65,11 +65,20 @@ impl Site {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_server_runs_it() {
+    validate_before_the_block_comes(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn nor_is_a_key_searched_for_if_their_server_checks_a_share_of_the_proof() {
+    validate_before_the_block_comes(true).await;
+}
+
+/// A relay asks the holders for its share of the proof, but by position. The unwell relay nothing.
+async fn validate_before_the_block_comes(is_relay: bool) {
     let history = History::new(70, 60_000, 0, 1, Field::from_noise).await;
     let site = Site::spread(history).await;
     site.check_all().await;
-    // So it is given no share of the proof, for which it would ask the holders.
-    *site.fleet.net.unwell.lock() = Some(ServerId(7));
+    *site.fleet.net.unwell.lock() = (!is_relay).then_some(ServerId(7));
     let delay = move |_, lane| {
         let delay = Duration::from_millis(if lane == Lane::Reads { 0 } else { 50 });
         tokio::time::sleep(delay).map(Ok).boxed()
@@ -79,7 +88,7 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
         let (mut builder, ops) = (fork_as(&site.stores[&1], "builder"), block(number));
         let built = builder.run(&ops).await;
         let store = &site.stores[&7];
-        let rounds = store.stats().holder_rounds;
+        let (rounds, searched) = (store.stats().holder_rounds, site.sum(|it| it.keys_searched));
         builder.publish().await.unwrap();
         let heard = async || store.publications_for_mirror(&[]).await.len() == number as usize;
         eventually("it has heard of it", heard).await;
@@ -98,7 +107,10 @@ async fn validators_that_come_before_the_block_ask_no_holder_and_only_their_serv
             assert_eq!(answers, built);
         };
         join_all((0..8).map(validate)).await;
-        assert_eq!(store.stats().holder_rounds - rounds, 0);
+        match is_relay {
+            true => assert_eq!(site.sum(|it| it.keys_searched) - searched, 0),
+            false => assert_eq!(store.stats().holder_rounds - rounds, 0),
+        }
         site.until_all_have_staged().await;
         eventually("it has been run", async || store.stats().previews == number).await;
         site.commit(&mut builder, number).await;

@@ -358,7 +358,7 @@ async fn steps_open_before_their_root_is_known_and_harm_nobody_if_it_is_not_the_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn nothing_opens_on_a_proof_that_is_not_of_the_base() {
+async fn nothing_opens_on_a_proof_that_was_spoiled_on_its_way() {
     let pair = Pair::new(96).await;
     *pair.site.fleet.net.tap.lock() = Some(Arc::new(|_, request, reply| {
         let Ok(Request::Slice(SliceId { content: Content::Proof(_), .. })) = decode(request) else {
