@@ -145,6 +145,27 @@ fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_closed() {
 }
 
 #[test]
+fn a_copy_from_before_the_founding_leaves_the_servers_volume_alone() {
+    let (shell, data) = (Shell::with_cluster("--voters 1"), "c/node-1/data");
+    shell.ok("cluster down --dir c");
+    shell.sh("c/node-1", "rm -r data *.voters");
+    shell.commit_blocks(&format!("--data {data}"), 1..=2);
+    shell.sh("c/node-1", "mv data/layers . && ln -s ../layers data/ && cp -a data copy");
+    shell.ok("found --config c/node-1/server.toml");
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 3..=4);
+    shell.ok("cluster down --dir c");
+
+    let before = files(&shell, "c/node-1/layers");
+    shell.sh("c/node-1", "mv data hidden && mv copy data && mkdir aside && mv *.voters aside");
+    for command in [&format!("run --data {data}"), "found --config c/node-1/server.toml"] {
+        shell.fails(command, &["layers/ is another store's"]);
+        assert!(files(&shell, "c/node-1/layers") == before);
+    }
+    assert!(shell.ok("verify --data c/node-1/hidden").contains("up to block 4"));
+}
+
+#[test]
 fn the_layers_of_a_copy_that_has_gone_on_are_set_aside_at_the_upgrade() {
     let shell = Shell::new();
     shell.commit_blocks("--data data", 1..=2);

@@ -260,6 +260,7 @@ impl Inspected {
                 return Err(self.refusal(&why));
             }
         }
+        let _is_no_other_kind_of_volume = Superblock::of(&self.dir, Place::History)?;
         if Archive::exists(&self.dir)? {
             Archive::check_has_no_strangers(&self.dir)?;
         }

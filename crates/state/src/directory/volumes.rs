@@ -42,8 +42,7 @@ impl Volumes {
     /// Between a server's directory and a server's volume the server decides. It must heal from any
     /// older disk of its own, and founders' disks may be copies of one.
     fn is_tied(&self, volume: &Volume) -> bool {
-        let found = volume.found.as_ref().filter(|it| it.place == volume.place);
-        found.is_some_and(|its| match its.server.zip(self.own.server) {
+        volume.found.as_ref().is_some_and(|its| match its.server.zip(self.own.server) {
             Some((its, own)) => its == own,
             None => its.disk == self.own.disk,
         })
@@ -113,8 +112,9 @@ impl Volumes {
         Code::InvalidArgument.because(message)
     }
 
-    /// Refuses a link or a mount that another directory may still use, and notes this one as the user
-    /// of any other. `take` comes between the two.
+    /// For a directory that is no server's: refuses a server's volume, and a link or a mount that
+    /// another directory may still use, and notes this one as the user of any other. `take` comes
+    /// between the two.
     ///
     /// A copy has every file of its original, and in another container even its path. But it is
     /// another directory to the file system. A server notes nothing: a copy of its directory is an
@@ -122,6 +122,14 @@ impl Volumes {
     pub(super) fn take(&self, disk: &Disk, take: impl FnOnce() -> Result<()>) -> Result<()> {
         let (own, mut passes) = (user_name(&self.dir)?, false);
         for Volume { place, path, found, .. } in &self.volumes {
+            // Its disk is still that of every copy from before the founding.
+            if let Some(Server { id, .. }) = found.as_ref().and_then(|it| it.server) {
+                return Err(self.refusal(&format!(
+                    "is no server's, and its {}/ is another store's, since server {id} has taken \
+                     it. Give each a volume of its own. If that server is no longer used",
+                    place.name()
+                )));
+            }
             let user = found.as_ref().and_then(|it| it.user.as_ref());
             let Some(user) = user.filter(|it| **it != own && is_attached(path)) else { continue };
             // Where that directory can be seen, taking the volume finds out whether it leads here.

@@ -68,14 +68,17 @@ fn server(text: &str) -> Option<Server> {
 pub(super) fn read(dir: &Path, place: Place) -> Result<Option<Superblock>> {
     let (markers, new) = (Markers::of(&place.within(dir))?, Superblock::new(place));
     let (ties, has) = (markers.ties(), |name: &str| markers.0.iter().any(|it| it == name));
+    let tied_to = ties.iter().find_map(|tie| server(tie.strip_prefix(SERVER)?));
     Ok(match place {
         _ if markers.0.is_empty() => None,
         Place::Data => {
             let mut all = ties.iter().map(String::as_str).chain(markers.after(FIRST_TIE));
             let history = HISTORIES.into_iter().find(|(name, _)| has(name));
+            // A server that has copied its state has no random tie, and each reading must agree.
+            let of_a_tie = ties.first().map(|tie| xxhash_rust::xxh3::xxh3_64(tie.as_bytes()));
             Some(Superblock {
-                disk: all.find_map(hex).unwrap_or(new.disk),
-                server: markers.after(SERVER).find_map(server),
+                disk: all.find_map(hex).or(of_a_tie).unwrap_or(new.disk),
+                server: markers.after(SERVER).find_map(server).or(tied_to),
                 has_volumes: !ties.is_empty(),
                 history: history.map(|(_, it)| it).unwrap_or_default(),
                 has_diverged: DIVERGED.into_iter().any(has),
@@ -93,7 +96,7 @@ pub(super) fn read(dir: &Path, place: Place) -> Result<Option<Superblock>> {
             let (own, user) = (Superblock::of_directory(dir)?, markers.after(USER).next());
             let new = Superblock { user: user.map(String::from), ..new };
             Some(match are_tied(&own, &Markers::of(dir)?, &ties) {
-                true => Superblock { disk: own.disk, server: own.server, ..new },
+                true => Superblock { disk: own.disk, server: own.server.or(tied_to), ..new },
                 false => new,
             })
         }

@@ -116,10 +116,18 @@ impl Superblock {
     }
 
     /// That of `place` in the data directory `dir`, whichever release has written it. `None` means
-    /// that it has none, and never that it cannot be read.
+    /// that it has none, and never that it cannot be read, or is another place's.
     pub fn of(dir: &Path, place: Place) -> Result<Option<Self>> {
         match Self::in_slots(&place.within(dir))? {
             None => markers::read(dir, place),
+            Some(found) if found.place != place => Err(Code::InvalidArgument.because(format!(
+                "{} is {}. Mount its own volume there, or correct the path",
+                place.within(dir).display(),
+                match found.place {
+                    Place::Data => "a data directory".into(),
+                    other => format!("the {}/ of a store", other.name()),
+                }
+            ))),
             found => Ok(found),
         }
     }

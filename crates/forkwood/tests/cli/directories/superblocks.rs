@@ -1,6 +1,6 @@
 //! Each volume says whose it is, in two slots of which either will do.
 
-use super::{archives, assert_does_not_start, stop};
+use super::{archives, assert_does_not_start, files, stop};
 use crate::support::{CLUSTER, Shell, eventually};
 use forkwood_store::superblock::Superblock;
 use serde_json::{Value, json};
@@ -76,6 +76,19 @@ fn a_servers_base_and_layers_do_not_pass_for_each_other() {
     stop(&shell);
     shell.sh(DATA, "mv base aside && mv layers base && mv aside layers");
     assert_does_not_start(&shell, "c/node-2", "Mount its own volume");
+}
+
+#[test]
+fn nor_does_another_stores_base_pass_for_a_new_history() {
+    let shell = with_an_archive(2);
+    stop(&shell);
+    shell.commit_blocks("--data other", 1..=1);
+    shell.sh("c/node-2", "rm -r data history-of-* && mkdir data");
+    shell.sh(DATA, "ln -s ../../../other/base archive");
+    let before = files(&shell, "other");
+    assert_does_not_start(&shell, "c/node-2", "archive is the base/ of a store");
+    shell.fails("run --data other/base", &["is the base/ of a store"]);
+    assert!(files(&shell, "other") == before);
 }
 
 #[test]

@@ -120,3 +120,37 @@ fn a_server_takes_its_own_volume_from_before_the_upgrade() {
         }
     }
 }
+
+#[test]
+fn a_server_that_had_copied_its_state_needs_neither_room_nor_all_its_markers() {
+    for release in WITH_MARKERS {
+        let shell = unpack(release, "archive");
+        let dirs = [1, 2].map(|id| format!("archive/node-{id}"));
+        move_to_addresses(&shell, &dirs, &free_addresses::<2>());
+        shell.sh(&dirs[1], "cp -a . ../sound");
+        for (step, ailment) in [("true", "Full"), ("rm server-of-*", "None")] {
+            let anew = "rm -r node-2 && cp -a sound node-2";
+            shell.sh("archive", &format!("{anew} && cd node-2/data && {step}"));
+            shell.write("ailment", ailment);
+            let (log, said) = (std::fs::File::create(shell.path("log")), || shell.read("log"));
+            let options = "--stop-with-stdin --simulate-disk ailment";
+            let line = format!("serve --config {}/server.toml {options}", dirs[1]);
+            let mut server = shell.command(&line).stderr(log.unwrap()).spawn().unwrap();
+            eventually("it listens", || {
+                assert!(server.try_wait().unwrap().is_none(), "{}", said());
+                said().contains("listening")
+            });
+            server.wait().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_copy_from_before_the_founding_is_not_tied_to_the_servers_volume_as_a_plain_store() {
+    for release in WITH_MARKERS {
+        let (shell, data) = (unpack(release, "log-ahead"), "log-ahead/node-1/data");
+        shell.sh(data, "rm -r raft *server-of-*");
+        let refusal = Store::open(&shell.path(data), Options::default()).err().unwrap();
+        assert!(refusal.message.contains("server 1 has taken it"), "{refusal}");
+    }
+}
