@@ -101,6 +101,14 @@ Of 251 scripts of bugs that earlier releases fixed, 245 held unchanged on 602eaa
 | holder-exits-for-donors-cut | Its client's config [names no cluster](bugs/nameless-config-takes-either-cluster.md), and the cluster was restored | The config has `cluster` |
 | late-server-needs-deleted-table | It kills a server once all are ready, which now comes after the extents are assigned. The migration then waits `dead_after_ms` for it, as in 0.5.0 | `dead_after_ms` is 10 s |
 
+A further independent model tester made the first three edits again, and each script held, on 6d14708e:
+
+| Script | Verdict on the edit |
+|---|---|
+| known-10-archive-start-waits | As strict. Only a server that is caught up gives those words. The unready archive also forked a new tip, behind the slow link. The repository's test checks only the order in the log |
+| emptied-archive-is-believed-again | As strict, but the script has tested nothing since histories left the data directory: it moves only that away. With the history moved too, the removal is refused, as it must be |
+| holder-exits-for-donors-cut | As strict. The name only lets its client connect |
+
 Two gave no verdict. rewind-old-verdict needs a release build's libraries, and hung-leader-outgrows-memory ran out of time on a debug build at a load of over 100.
 
 **The independent checker** failed on all three seeds, in its Python client. That sends some writes as single `put`s, padding included, and `put(0, 0)` is now [refused](bugs/slot-zero-is-not-cleared.md). The rest of such a write was then half applied, which showed as wrong roots. With one line changed, so that a write with padding goes through `write`, the same seeds were run again, and passed, with 234,805 answers on the layouts `holders`, `holders5` and `change5` (a debug build of e242b3b2). No check was changed.

@@ -14,7 +14,7 @@
 
 - **A plan** depends on the seed alone. It has a shape (one or three voters, whole or spread, up to two archives, a mirror, an earlier release), and three rounds of traffic, faults and commands. Each seed leaves out 40% of the actions.
 - **Every choice is a hash** of the seed, the step's number and a label. So a step mostly does the same when others are left out, which is what shrinking needs. Processes are not scheduled by the seed, and file calls are counted across threads, so a replay can differ.
-- **Faults belong to no action.** Any start or command on files may have its Nth file call fail or kill it, by a preloaded library. Any start of a whole cluster may find a volume late or a server down. An admin's command may be killed and repeated.
+- **Faults belong to no action.** Any start or command on files may have its Nth file call fail or kill it, by a preloaded library. That sees syncs, reads, writes and the standard library's calls, but not those that `Disk` makes through `rustix`, which open, list, rename and delete. Any start of a whole cluster may find a volume late or a server down. An admin's command may be killed and repeated.
 - **Faults stay within the guarantees' assumptions,** or every loss would be excused. A server loses data only while its peers are well. It counts as well again when `/ready` says so.
 - **The model** has the chain, with what each block's fork answered before its commit, and who is revoked. An old block is *kept* once an archive has said that it has it, and must then never be called pruned. It is *owed* until a fault may have destroyed its last copy, and must then read at the end. A removal changes neither set unless it names the loss. The model hashes nothing: the chaos checker does that.
 

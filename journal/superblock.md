@@ -45,6 +45,14 @@
 | The [operators' generator](operator-generator.md), with releases 0.2.0 to 0.5.0 given | 63 of 64 new seeds passed. The other fails on the code before too: the generator left out the changelog's step of naming the cluster in an old client's config, and now takes it |
 | 49 of the testers' scripts on directories, archives, backups and upgrades | 47 hold. Two wait for an archive to be ready while it lacks what another has, and fail alike on the code before |
 
+An independent model tester then found three ways in which it was less safe than the markers, all since mended: [a copy took a server's volume](bugs/copy-from-before-founding-takes-volume.md) and lost its layers, [markers read differently each time](bugs/markers-read-differently-each-time.md), and [a history wrote over another's superblock](bugs/history-overwrites-anothers-superblock.md). Before those fixes, this held:
+
+| Check | Result |
+|---|---|
+| 276 first starts of a voter or an archive of 0.2.0 to 0.5.0, under `strace` with a kill or `EIO` at a random file call, which came in 189. In about a third, the old program ran next | Every block read, and both disks verified |
+| Backups and stopped servers of all five releases, and followed backups of the last two | Each restored with its roots. No old program opened or changed the result of a backup's |
+| 40 further seeds of the generator, with all five releases given | All passed |
+
 **Not done.** Old formats are still known outside the migrator: fields that an older stamp or log entry lacks are read in place, and `inspect.rs` knows what a cut copy of 0.1.0 and an unmarked server of 0.2.0 look like. `upgrade` detects no further condition of the changelog's. Of what was kept for old programs, the message for 0.1.0's clients and untagged cursors are gone. `upgrade` still changes the config last, since after a failed upgrade only the old release can read the only copy of a part.
 
 ## Wrong guesses
