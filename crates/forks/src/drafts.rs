@@ -7,18 +7,20 @@ use forkwood_state::layer::digest::LayerDigest;
 use forkwood_state::layer::files::StagedFile;
 use forkwood_state::layer::write::TreeBody;
 use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
-use futures::future::try_join_all;
+use futures::future::{FutureExt, OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 /// A draft is kept for two slots. A commit that comes later is proved again.
 const DRAFT_LIFETIME: Duration = Duration::from_secs(12);
 /// A commit has memory of its own for its draft, and a verdict that soon drops it.
 const COMMIT_TIME: Duration = Duration::from_secs(1);
+/// How long an ordinary block's layer is waited for, by one who has another way to it.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Each holds an open file. A draft that finds no place is written when it wins.
 const MAX_STAGED: usize = 64;
 
@@ -78,9 +80,30 @@ pub struct Drafting {
     pub(crate) trees: Vec<TreeState>,
     pub weight: Weight,
     pub job: Background<Result<Arc<Draft>>>,
+    /// `None` unless it is made from what another server sends.
+    pub(crate) is_origin_silent: Option<watch::Receiver<bool>>,
 }
 
 impl Drafting {
+    /// The layer, unless its making fails or its origin falls silent. The making goes on then, for
+    /// the forks that may still follow it.
+    pub(crate) async fn wait(&self) -> Option<Arc<Draft>> {
+        let silence = self
+            .is_origin_silent
+            .clone()
+            .map(async |mut is_silent| is_silent.wait_for(|is_silent| *is_silent).await.is_ok());
+        tokio::select! {
+            biased;
+            made = self.job.wait() => made.ok(),
+            Some(true) = OptionFuture::from(silence) => None,
+        }
+    }
+
+    /// The layer, if it is made soon and its origin does not fall silent first.
+    pub async fn wait_briefly(&self) -> Option<Arc<Draft>> {
+        sched::timeout(self.weight.stretch(PUBLICATION_TIMEOUT), self.wait().boxed()).await?
+    }
+
     /// What the layer will take on disk, once it is made.
     pub fn disk_bytes(&self) -> Option<u64> {
         Some(self.job.finished()?.ok()?.bodies.iter().map(TreeBody::disk_bytes).sum())

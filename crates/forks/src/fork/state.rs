@@ -369,7 +369,7 @@ impl State {
         let published = || block.forest.drafts.find(block.name(), &trees).filter(|_| is_retraced);
         // A proof that could not read a record may be able to now.
         if let Some(started) = self.drafting.upgrade().or_else(published)
-            && let Ok(draft) = started.job.wait().await
+            && let Some(draft) = started.wait().await
             && draft.is_proved
         {
             return Ok((trees, draft));
@@ -380,7 +380,8 @@ impl State {
         let job = Background::start(None, async move { view.prove(&states).await.map(Arc::new) });
         let (block, states) = (&self.view.block, trees.clone());
         let weight = Weight::of(self.view.bytes());
-        let drafting = Drafting { base: block.name(), trees: states, weight, job };
+        let drafting =
+            Drafting { base: block.name(), trees: states, weight, job, is_origin_silent: None };
         let drafting = block.forest.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
         let draft = drafting.job.wait().await?;

@@ -275,12 +275,13 @@ impl Sealed {
         layer.is_staged = true;
         let (tip, proving) = (tip.clone(), layer.drafting.clone());
         let (base, trees, weight) = (proving.base, proving.trees.clone(), proving.weight);
+        let is_origin_silent = proving.is_origin_silent.clone();
         let job = Background::start(None, async move {
             let draft = proving.job.wait().await?;
             tip.stage(&draft).await;
             Ok(draft)
         });
-        layer.drafting = Arc::new(Drafting { base, trees, weight, job });
+        layer.drafting = Arc::new(Drafting { base, trees, weight, job, is_origin_silent });
     }
 
     /// The memory that the proposal cannot do without, with that of its ancestors.

@@ -119,8 +119,13 @@ impl Publications {
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
         let job = self.start(view, share, proving.prove(copy, publication.is_checked.clone()));
-        let drafting =
-            forest.drafts.add(Drafting { base, trees, weight: publication.weight(), job });
+        let drafting = forest.drafts.add(Drafting {
+            base,
+            trees,
+            weight: publication.weight(),
+            job,
+            is_origin_silent: None,
+        });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, self.note_copy(publisher, ends)))
     }

@@ -145,11 +145,16 @@ impl Publications {
     ) -> Weak<Drafting> {
         let job = self.start(view, publication.share.clone(), job);
         let Announcement { base, trees, .. } = &publication.announcement;
+        let is_origin_silent = match &publication.source {
+            Source::Here(_) => None,
+            Source::Elsewhere(transfer) => Some(transfer.is_origin_silent.subscribe()),
+        };
         Arc::downgrade(&view.block.forest.drafts.add(Drafting {
             base: *base,
             trees: trees.clone(),
             weight: publication.weight(),
             job,
+            is_origin_silent,
         }))
     }
 }

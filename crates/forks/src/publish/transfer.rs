@@ -47,7 +47,7 @@ pub(super) struct Transfer {
     relayed: watch::Sender<HashMap<SliceId, Slice>>,
     /// Held by the one fetch that hails the origin.
     hailing: tokio::sync::Mutex<()>,
-    is_origin_silent: watch::Sender<bool>,
+    pub is_origin_silent: watch::Sender<bool>,
 }
 
 /// A slice that is on its way. It is not fetched once this is dropped.

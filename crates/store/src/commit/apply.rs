@@ -20,9 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// How long an ordinary commit waits for its publication, whose origin may have died since.
-pub(crate) const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
-/// How long it then pulls the layer of a silent origin. That may have left it whole nowhere, and
+/// How long a commit pulls the layer of a silent origin. That may have left it whole nowhere, and
 /// the peers would all wait for each other.
 const ORPHAN_TIMEOUT: Duration = Duration::from_millis(600);
 
@@ -211,9 +209,7 @@ impl Inner {
     /// here.
     async fn local_draft(&self, candidate: &Candidate, command: &Command) -> Option<Arc<Draft>> {
         if let Some(started) = self.drafting_of(candidate, command)
-            && let Some(Ok(draft)) =
-                sched::timeout(started.weight.stretch(PUBLICATION_TIMEOUT), started.job.wait())
-                    .await
+            && let Some(draft) = started.wait_briefly().await
             && (draft.is_proved || Some(draft.digest) == LayerDigest::split_off(&candidate.steps).0)
         {
             return Some(draft);

@@ -3,7 +3,7 @@
 //! Each of them is proved against its parent's roots, most often as it is published. So the merge
 //! of their layers follows from the roots of the block under them, and nothing is hashed again.
 
-use crate::commit::apply::{PUBLICATION_TIMEOUT, Prepared};
+use crate::commit::apply::Prepared;
 use crate::proposals::{Found, ProposalHandle};
 use crate::{Inner, Store};
 use forkwood_forks::drafts::{Draft, Drafting};
@@ -129,9 +129,7 @@ struct SubBlock {
 impl SubBlock {
     async fn layer(self) -> Result<Arc<Draft>> {
         if let Some(started) = self.drafting
-            && let Some(Ok(draft)) =
-                sched::timeout(started.weight.stretch(PUBLICATION_TIMEOUT), started.job.wait())
-                    .await
+            && let Some(draft) = started.wait_briefly().await
         {
             return Ok(draft);
         }

@@ -28,8 +28,6 @@ use tokio::time::timeout;
 
 /// How long this server waits to apply a block that a peer has.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long it waits for a publication that is being run here, before it runs the steps itself.
-const PUBLICATION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A holder can die, or see the proposal committed, between two requests.
 const MAX_FETCHES: usize = 3;
 
@@ -209,8 +207,7 @@ impl Inner {
         let mut view = start.clone();
         if !follow_published(&mut view, digests.as_deref()).await {
             if let Some(drafting) = &drafting {
-                let _ = timeout(drafting.weight.stretch(PUBLICATION_TIMEOUT), drafting.job.wait())
-                    .await;
+                drafting.wait_briefly().await;
             }
             if !follow_published(&mut view, digests.as_deref()).await {
                 let room = room.await?;

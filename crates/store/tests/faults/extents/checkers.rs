@@ -18,7 +18,7 @@ use forkwood_trees::{
 };
 use futures::future::{BoxFuture, FutureExt, join_all, pending};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 const TREE: TreeId = TreeId::PUBLIC_DATA;
@@ -344,4 +344,39 @@ async fn an_origin_that_freezes_at_any_request_holds_up_no_validator_and_no_comm
         drop(builder);
         site.end().await;
     }
+}
+
+/// Peers that have no layer, and note when they are asked for one.
+#[derive(Default)]
+struct Asked(OnceLock<Instant>);
+
+impl LayerSource for Asked {
+    fn pull(&self, _: BlockNumber) -> BoxFuture<'_, Option<Bytes>> {
+        self.0.get_or_init(Instant::now);
+        Box::pin(async { None })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_commit_does_not_wait_again_for_an_origin_that_a_validator_has_found_silent() {
+    let site = Site::sound(116).await;
+    *site.fleet.net.hook.lock() = Some(Arc::new(|to, _| match to.0 {
+        BARE => pending().boxed(),
+        _ => async { Ok(()) }.boxed(),
+    }));
+    let (store, mut builder) = (&site.stores[&2], fork_as(&site.stores[&BARE], "builder"));
+    builder.run(&second_block()).await;
+    let commit = Command::Commit(builder.propose(AttemptId(2), vec![]).await.unwrap());
+    builder.publish().await.unwrap();
+    store.publications_for_mirror(&[]).await;
+    // It has its server run the block, but leaves no fork there that could be adopted.
+    reader(store, 1).run_one(set((0..SLOTS - 8).step_by(8), 5)).await.unwrap();
+
+    let (peers, began) = (Asked::default(), Instant::now());
+    store.apply(vec![2], &commit, &peers).await.unwrap().unwrap();
+    let waited = *peers.0.get().unwrap() - began;
+    assert!(waited < Duration::from_millis(1500), "{waited:?}");
+    site.commit_second(&commit, [1, 3, 4, 5, 6, 7].into_iter()).await;
+    drop(builder);
+    site.end().await;
 }
