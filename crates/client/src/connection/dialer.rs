@@ -4,6 +4,7 @@ use super::{
     Connection, Failure, Health,
     driver::{Driver, Http2},
     liveness::{SUSPECT_TICKS, TICKS, Watch, Watchdog},
+    uplink::{self, Uplink},
 };
 use crate::{
     ClientConfig,
@@ -48,6 +49,7 @@ pub(super) struct Greeted {
     requests: SendRequest<Bytes>,
     driver: Http2,
     pings: PingPong,
+    uplink: Uplink,
     round_trip: Duration,
 }
 
@@ -137,7 +139,7 @@ impl Dialer {
             Err(Failure::NotSent(_)) => health.note_silence(),
             Err(_) => health.penalise(Penalty::Long),
         }
-        let Greeted { requests, driver, pings, round_trip } = greeted?;
+        let Greeted { requests, driver, pings, uplink, round_trip } = greeted?;
         watch.window.lock().note_round_trip(round_trip);
         let driver = Driver::new(driver, watch.clone());
 
@@ -159,6 +161,7 @@ impl Dialer {
                 server: &authority,
                 health: &health,
                 watch: &watch,
+                uplink,
                 round_trip,
             };
             let silent = tokio::select! {
@@ -233,7 +236,7 @@ impl Dialer {
             let why = "a server beyond loopback needs a [tls] section in the client's settings";
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
         }
-        let tcp = Counted::new(tcp, traffic)?;
+        let (tcp, uplink) = uplink::watch(Counted::new(tcp, traffic)?);
         let socket: Box<dyn Socket> = match &self.tls {
             None => Box::new(tcp),
             Some(tls) => {
@@ -258,7 +261,8 @@ impl Dialer {
             }
             pong = pings.ping(Ping::opaque()) => pong.map_err(io_error),
         }?;
-        Ok(Greeted { requests, driver, pings, round_trip: pinged.elapsed().min(self.liveness()) })
+        let round_trip = pinged.elapsed().min(self.liveness());
+        Ok(Greeted { requests, driver, pings, uplink, round_trip })
     }
 
     fn dial_failure(&self, address: &str, error: &io::Error) -> Failure {

@@ -1,7 +1,10 @@
 //! Telling a silent server, or a dead connection, from one that is merely idle, distant or slow.
 
-use super::{Dialer, Health};
-use crate::wire::{STREAM_WINDOW_BYTES, Traffic, Window};
+use super::{Dialer, Health, uplink::Uplink};
+use crate::{
+    rules::Penalty,
+    wire::{STREAM_WINDOW_BYTES, Traffic, Window},
+};
 use h2::{Ping, PingPong};
 use http::uri::Authority;
 use parking_lot::Mutex;
@@ -114,6 +117,7 @@ pub(super) struct Watchdog<'a> {
     pub server: &'a Authority,
     pub health: &'a Health,
     pub watch: &'a Watch,
+    pub uplink: Uplink,
     /// The shortest that a ping has taken.
     pub round_trip: Duration,
 }
@@ -158,33 +162,54 @@ impl Watchdog<'_> {
 
     /// Follows a silence from its second tick on, and says whether it is the connection's end.
     async fn stays_silent(&self, before: u64) -> bool {
-        if !self.stays_at(before, self.grace_ticks() + SUSPECT_TICKS - 1).await {
-            return false;
+        let distance_ticks = self.ticks_in(self.round_trip);
+        let mut unexplained_ticks = 0;
+        let mut upload_ticks = self.ticks_in(self.round_trip + self.upload_time()) - distance_ticks;
+        // An upload explains a silence only while TCP gets it through.
+        while unexplained_ticks < distance_ticks + SUSPECT_TICKS - 1 {
+            if !self.stays_at(before, 1).await {
+                return false;
+            }
+            if upload_ticks > 0 && !self.uplink.is_stalled() {
+                (upload_ticks, unexplained_ticks) = (upload_ticks - 1, 0);
+            } else {
+                unexplained_ticks += 1;
+            }
         }
+        let is_stalled = upload_ticks > 0;
+        let has_resumed = || is_stalled && !self.uplink.is_stalled();
         self.health.note_silence();
-        if !self.stays_at(before, TICKS / 2 - SUSPECT_TICKS).await {
+        if !self.stays_at(before, TICKS / 2 - SUSPECT_TICKS).await || has_resumed() {
             return false;
         }
         tokio::select! {
             biased;
             // A tick may have passed unseen before the silence began, hence one fewer.
-            is_silent = self.stays_at(before, TICKS / 2 - 1) => is_silent,
+            is_silent = self.stays_at(before, TICKS / 2 - 1) => is_silent && !has_resumed(),
             // If the server greets a new connection, only this one is dead.
             Ok(_) = self.dialer.greet(self.server, Arc::default()) => {
-                let is_dead = self.watch.received() == before;
-                self.health.replacements.fetch_add(is_dead.into(), Relaxed);
+                let is_dead = self.watch.received() == before && !has_resumed();
                 self.health.note_answer();
+                if is_dead && is_stalled {
+                    // A greeting is small, and crosses a link that loses large packets.
+                    self.health.penalise(Penalty::Long);
+                } else if is_dead {
+                    self.health.replacements.fetch_add(1, Relaxed);
+                }
                 is_dead
             }
         }
     }
 
-    /// The silence that distance and this client's own upload explain.
-    fn grace_ticks(&self) -> u32 {
+    /// The silence that this client's own upload may explain.
+    fn upload_time(&self) -> Duration {
         let doublings = self.health.replacements.load(Relaxed).min(MAX_DOUBLINGS);
         let bytes = self.watch.bytes_on_their_way();
-        let upload = Duration::from_secs_f64((bytes << doublings) as f64 / SLOW_UPLINK_BYTES_PER_S);
-        (self.round_trip + upload).div_duration_f64(self.dialer.tick()) as u32
+        Duration::from_secs_f64((bytes << doublings) as f64 / SLOW_UPLINK_BYTES_PER_S)
+    }
+
+    fn ticks_in(&self, time: Duration) -> u32 {
+        time.div_duration_f64(self.dialer.tick()) as u32
     }
 
     async fn stays_at(&self, before: u64, ticks: u32) -> bool {
@@ -203,4 +228,38 @@ fn an_upload_explains_a_silence_only_until_a_ping_behind_it_is_answered() {
     assert_eq!(watch.bytes_on_their_way(), 0);
     watch.traffic.bytes_sent.store(100_000, Relaxed);
     assert_eq!(watch.bytes_on_their_way(), 100_000);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_upload_whose_packets_are_lost_explains_no_silence() {
+    use nix::{
+        libc, setsockopt_impl,
+        sys::socket::{setsockopt, sockopt::SetUsize},
+    };
+    use std::os::fd::AsFd;
+    #[derive(Clone)]
+    struct LeastTtl;
+    setsockopt_impl!(LeastTtl, libc::IPPROTO_IP, libc::IP_MINTTL, usize, SetUsize);
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (accepted, sockets) = std::sync::mpsc::channel();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            accepted.send(socket.as_fd().try_clone_to_owned().unwrap()).unwrap();
+            let Ok(mut server) = h2::server::handshake(socket).await else { continue };
+            tokio::spawn(async move { server.accept().await.map(drop) });
+        }
+    });
+    let (dialer, health) = (Dialer::new(&<_>::default()).unwrap(), Arc::<Health>::default());
+    let connection = dialer.dial(&address, None, 100, health.clone()).await.unwrap();
+    // The server's kernel now drops this connection's packets in silence.
+    setsockopt(&sockets.recv().unwrap(), LeastTtl, &255).unwrap();
+    // By its size, the upload may take over 30 s.
+    health.replacements.store(MAX_DOUBLINGS, Relaxed);
+    let upload = connection.unary("/upload", vec![0; STREAM_WINDOW_BYTES as usize].into());
+    let ended = tokio::time::timeout(Duration::from_secs(25), upload).await.unwrap();
+    assert!(matches!(ended, Err(super::Failure::Cut(why)) if why.ends_with("went silent")));
+    assert!(health.is_penalised());
 }

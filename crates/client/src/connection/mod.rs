@@ -4,6 +4,7 @@ mod dialer;
 mod driver;
 mod health;
 mod liveness;
+mod uplink;
 
 pub(crate) use dialer::Dialer;
 pub(crate) use health::Health;

@@ -87,6 +87,26 @@ impl Counted {
         0
     }
 
+    /// Whether TCP's timer has run out on some bytes, and none has been acknowledged since. False
+    /// while the other end merely does not read, and if the system does not say.
+    pub fn is_stalled(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        {
+            use nix::{
+                getsockopt_impl, libc,
+                sys::socket::{getsockopt, sockopt::GetStruct},
+            };
+            /// The first fields of `tcp_info`.
+            #[derive(Clone, Copy)]
+            struct Info;
+            getsockopt_impl!(Info, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; 3], GetStruct<[u8; 3]>);
+            if let Ok([_state, _congestion, retransmits]) = getsockopt(&self.tcp, Info) {
+                return retransmits > 0;
+            }
+        }
+        false
+    }
+
     /// Breaks the connection once bytes have waited this long for the other end's kernel.
     pub fn give_up_after(&self, _wait: std::time::Duration) {
         #[cfg(target_os = "linux")]
