@@ -35,9 +35,40 @@ Each figure is one run of a debug build on a busy machine.
 **A healthy cluster pays** one packet each way, each second, on each connection that carries signs of life. That is 47 kbit/s for one of five voters, or 290 with jumbo frames. By arithmetic it is
 under 20 MB/s in all at the full peak. The padding has no timer, so it cannot fire falsely.
 
+## What a tester found
+
+An independent model tester put each server in a network namespace, and had the switch drop packets of over 1,400 bytes (in, out or both), or all packets one way. One builder published and
+committed 200 transactions every 0.3 s, on 3 voters with 9 followers and a mirror, or with 4 holders. Each case ran once, for 7 s, on four cores of a badly overloaded machine.
+
+| The sick one | Cases | Longest time between commits | Longest that a sound server was behind |
+|---|---|---|---|
+| The leader | 8 | 2.9 s | Under 1 s |
+| Another voter | 8 | 1.1 s | 1.9 s |
+| A follower that relays | 4 | 1.5 s | Under 1 s |
+| A holder | 4 | 1.0 s | Under 1 s |
+| A mirror | 4 | 1.5 s | Under 1 s |
+| Any of the first four, with its connections dead | 8 | 1.5 s | 1.5 s |
+
+Whenever a member lost packets, `status` named it and no other. The builder's own server and its way there were the gap. These are slots of 3,000 transactions, on replayable forks that prefer that server:
+
+| Fault | Before the two fixes | After |
+|---|---|---|
+| The server loses large packets before the upload: that slot | 5.3 s; 5.4 s | 1.2 s |
+| [After the upload](bugs/commit-sits-out-a-cut-off-server.md): the commit alone | 7.5 s | 3.4 s |
+| Only the client's way there loses them: two slots, twice | 5.6, 7.4 s; 5.6, 5.5 s | 2.1, 2.3 s; 1.3, 1.2 s |
+| Nothing reaches the server, or nothing from the client: that slot | 3.3 s; 3.6 s | 1.8 s; 1.3 s |
+
+**False alarms.** On a healthy spread cluster of nine, with 24 validators flat out for 48 s on four shared cores, TCP gave up no connection and no peer was suspected, with these rules or
+before them. There were 72 dials and 67, one run each. Nor did TCP give one up when a voter or the builder's server had 10 Mbit/s, or 5% loss, under blocks of 8,000 transactions. With the builder's server at
+10 Mbit/s, though, followers routed around the voters 12 times in four blocks, where before they never did: the voters said that they were held up. The blocks reached all servers no later.
+Distance and slow proxies were not tried.
+
 ## What stands
 
 - **`TCP_USER_TIMEOUT` also ends a connection whose receiver reads nothing for that long.** A paused server is cut off by its probes anyway. But a TCP proxy that passes under about 2 Mbit/s
   can keep its window shut for 1.5 s, and a large entry would then be begun again and again. Raising `leader_lease_ms` raises the timeout.
-- For that reason **clients do not set it.** A client that is uploading to a sick server waits as long as 128 kB/s would explain, up to 8 s, before it turns elsewhere.
+- For that reason **clients do not set it.** Rust and Python [ask TCP whether it is retransmitting](bugs/lost-upload-explains-a-silence.md). TypeScript cannot, so an upload to a sick server
+  waits as long as 128 kB/s would explain: 2 s, doubled at each repeat.
+- A plain fork on a sick server is lost after 6 to 8 s, as on a dead one. A commit that has reached a sick server took 3.4 s, which misses the target of 3.
+- Each lane finds out only when it is used. With all 34 of the committing server's connections dead at once, one block took 5.3 s.
 - A proxy that acknowledges bytes and drops them hides a dead connection from TCP. The lane for entries then still takes 20 s to be dialled again.

@@ -8,16 +8,20 @@ import * as proto from './generated/forkwood.js';
 import { kindOf } from './transport/failure.js';
 import type { Link } from './transport/link.js';
 
-/** Gives the fork's loss, or nothing once the commit has its answer. */
+/**
+ * Gives the fork's loss, or nothing once the commit has its answer. Without `maxLagMs` the server
+ * waits 5 s for a leader before it refuses, so a shorter break loses no fork.
+ */
 export async function untilCutOff(
   link: Link,
   elsewhere: Elsewhere,
   isWaiting: () => boolean,
+  maxLagMs?: number,
 ): Promise<ForkwoodError | undefined> {
   for (;;) {
     await sleep(link.settings.livenessMs, undefined, { ref: false });
     if (!isWaiting()) return undefined;
-    const why = await whyCutOff(link, elsewhere).catch(() => undefined);
+    const why = await whyCutOff(link, elsewhere, maxLagMs).catch(() => undefined);
     if (why !== undefined && isWaiting()) {
       link.health.shun('long');
       return new ForkwoodError('fork_not_found', `its server is cut off from the others: ${why}`);
@@ -25,12 +29,19 @@ export async function untilCutOff(
   }
 }
 
-async function whyCutOff(link: Link, elsewhere: Elsewhere): Promise<string | undefined> {
-  // The server waits 5 s for a leader before it refuses, so a shorter break loses no fork.
-  const refusal = await link.unary('Tip', [], proto.Header).catch((error) => error);
+async function whyCutOff(
+  link: Link,
+  elsewhere: Elsewhere,
+  maxLagMs?: number,
+): Promise<string | undefined> {
+  const serves = async () => {
+    const status = await link.unary('Status', [], proto.ServerStatus);
+    return status.ready || status.catchingUp;
+  };
+  const refusal = await link.unary('Tip', [], proto.Header, maxLagMs).catch((error) => error);
   if (!(refusal instanceof ForkwoodError) || kindOf(refusal) !== 'unavailable') return undefined;
-  const status = await link.unary('Status', [], proto.ServerStatus);
-  if (status.ready || status.catchingUp) return undefined;
+  if (await serves()) return undefined;
   await elsewhere.tip({ others: { except: link.server.id } });
-  return refusal.reason;
+  // All may have been waiting for an election.
+  return (await serves()) ? undefined : refusal.reason;
 }

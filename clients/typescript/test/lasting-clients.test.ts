@@ -32,6 +32,23 @@ test('a commit on a server that is cut off gets its verdict from the others', as
   await assert.rejects(client.outcome(fork.attempt), { code: 'not_committed' });
 });
 
+test("a replayable fork does not sit out its server's wait for a leader", async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '1');
+  await using peers = await Network.before(cluster);
+  const [first, second] = Object.values(peers.via);
+  await cluster.configure([1, 2], { dial: { 1: first, 2: second } });
+  await using client = await cluster.connect({ prefer: Object.keys(peers.via)[1] });
+  const fork = await client.fork({ replayable: true });
+  assert.equal(fork.server, 2);
+  peers.down = true;
+  peers.cut();
+  await until(() => client.status(2).then((it) => !it.ready && !it.catchingUp));
+  const startedMs = performance.now();
+  assert.deepEqual(await fork.commit(), await client.tip());
+  // That wait would end after 5.9 s.
+  assert.ok(performance.now() - startedMs < 5_500);
+});
+
 test('without a majority a call waits at one server only', async () => {
   await using cluster = await LocalCluster.start('--voters', '1', '--followers', '7');
   await using reader = await cluster.connect();

@@ -25,6 +25,7 @@ mod chain;
 mod client;
 mod config;
 mod connection;
+mod cut_off;
 mod distance;
 mod doubts;
 mod events;

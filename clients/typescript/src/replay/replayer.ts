@@ -15,6 +15,7 @@ import {
   Seal,
   unheardRefusal,
 } from '../channel.js';
+import { untilCutOff } from '../cut-off.js';
 import { errorFromWire, ForkwoodError, hasCode, isAboutContent } from '../errors.js';
 import * as proto from '../generated/forkwood.js';
 import type { Parent, Pipeline } from '../pipeline.js';
@@ -330,7 +331,7 @@ export class Replayer implements Channel {
     return this.#won;
   }
 
-  /** One attempt's verdict: from the fork's server, or if that is silent, from any other. */
+  /** One attempt's verdict: from the fork's server, or from any other if that is silent or cut off. */
   #verdict(content: CommitContent, trustsIn: Change[]): Promise<proto.Header> {
     const { attempt } = this;
     this.#current.attempt = attempt;
@@ -344,6 +345,10 @@ export class Replayer implements Channel {
       });
     this.#askAnother = askAnother;
     if (this.link.health.isSilent) this.#onSilence();
+    const isWaiting = () => this.#askAnother === askAnother && this.spares.hasOthers();
+    void untilCutOff(this.link, this.spares, isWaiting, this.link.settings.livenessMs).then(() =>
+      isWaiting() ? askAnother() : undefined,
+    );
     return verdict.promise;
   }
 

@@ -13,6 +13,7 @@ use crate::{
     attempts::{Attempt, Attempts},
     client::SERVER_LIST_LIFE,
     connection::{Call, Failure},
+    cut_off::{Break, until_cut_off},
     interest::Interest,
     proto,
     refusals::{Refusals, Report},
@@ -24,7 +25,7 @@ use crate::{
 use forkwood_proto::wire::CommitTerms;
 use forkwood_trees::{Answer, BlockNumber, Code, Error, ForkId, Header, Op, Proposal, Result};
 use parking_lot::Mutex;
-use recovery::{Stall, until_cut_off};
+use recovery::Stall;
 use renewal::Patience;
 use seal::SentSeal;
 use smallvec::{SmallVec, smallvec};
@@ -270,7 +271,7 @@ impl Pipeline {
                 biased;
                 job = self.jobs.recv(), if has_room => job,
                 response = self.call.expect(), if waiting => return self.take(response?).await,
-                why = until_cut_off(&self.client, &self.seat.0), if self.commit.is_some() => {
+                why = until_cut_off(&self.client, &self.seat.0, Break::Long), if self.commit.is_some() => {
                     return Ok(Some(End::Lost(why)));
                 }
             },

@@ -2,13 +2,11 @@
 
 use super::{Commit, End, Job, Pipeline, attach, misfit, publish};
 use crate::{
-    Client, Fate,
-    client::unary,
+    Fate,
     connection::Failure,
     proto,
-    rules::{FailureKind, Penalty},
-    servers::{Link, Purpose},
-    turns::{Failed, Turn, first_answer},
+    rules::FailureKind,
+    turns::Turn,
     wire::{Response, ResponseBody},
 };
 use forkwood_trees::{Code, Error, Header, Op, Result};
@@ -178,28 +176,6 @@ impl Pipeline {
                 Some(Job::ExpectKnownWrites | Job::Finish(_)) => {}
                 Some(Job::Close { .. }) | None => return,
             }
-        }
-    }
-}
-
-/// Returns if a commit waits on a server that has lost its peers while they go on. It would hold
-/// the commit for its whole timeout and still not know the outcome, which they can give at once.
-pub(super) async fn until_cut_off(client: &Client, link: &Link) -> Error {
-    let (own_server, liveness) = (client.on(link.server.id), client.cluster.dialer.liveness());
-    let others = |_| client.links().into_iter().filter(|it| it.server != link.server).collect();
-    let tip = |turn| unary::<proto::Header>(turn, "Tip", &proto::Empty {});
-    loop {
-        sleep(liveness).await;
-        // The server waits 5 s for a leader before it refuses, so a shorter break loses no fork.
-        if let Err(Failed { error: refusal, kind: FailureKind::Refused(Code::Unavailable), .. }) =
-            Box::pin(own_server.send::<proto::Header>("Tip", &proto::Empty {})).await
-            && let Ok(status) = Box::pin(client.status_of(link.server.id)).await
-            && !status.serves()
-            && Box::pin(first_answer(others, Purpose::Call, Duration::ZERO, tip)).await.is_ok()
-        {
-            link.health.penalise(Penalty::Long);
-            let why = format!("its server is cut off from the others: {}", refusal.message);
-            return Code::ForkNotFound.because(why);
         }
     }
 }

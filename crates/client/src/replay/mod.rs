@@ -12,6 +12,7 @@ pub(crate) use seal::SealAhead;
 
 use crate::{
     Client, Fate, Fork, Publishes,
+    cut_off::{Break, until_cut_off},
     pipeline::{became, publish},
 };
 use forkwood_proto::wire::CommitTerms;
@@ -525,7 +526,7 @@ impl ReplayableFork {
         self.standing = Standing::Committing(attempt, own.boxed().shared());
     }
 
-    /// One attempt's verdict: from the fork's server, or if that is silent, from any other.
+    /// One attempt's verdict: from the fork's server, or from any other if that is silent or cut off.
     async fn attempt(&mut self, terms: &CommitTerms) -> Result<Header> {
         let (attempt, own) = loop {
             match &self.standing {
@@ -538,7 +539,11 @@ impl ReplayableFork {
             self.start_attempt(terms);
         };
         let from_another = async {
-            self.server_falls_silent().await;
+            tokio::select! {
+                biased;
+                () = self.server_falls_silent() => {}
+                _ = until_cut_off(&self.client, &self.fork.0.link, Break::Brief) => {}
+            }
             match self.client.outcome(attempt).await {
                 Err(error)
                     if matches!(error.code, Code::OutcomeUnknown | Code::PermissionDenied) =>

@@ -3,7 +3,7 @@
 use crate::rig::{Rig, commit, small_block, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{network::Party, probe::eventually};
-use forkwood_client::{AdminCommand, Client, Fork};
+use forkwood_client::{AdminCommand, Client, Fork, ReplayableFork};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
 use forkwood_trees::{BlockNumber, Code, Field, Read, ServerId, TreeId, Write};
@@ -118,6 +118,19 @@ async fn a_commit_on_a_server_that_is_cut_off_gets_its_verdict_from_the_others()
     rig.status_when(ServerId(4), |status| !status.serves()).await?;
     assert_eq!(fork.commit(vec![]).await.unwrap_err().code, Code::ForkNotFound);
     assert_eq!(client.outcome(fork.attempt()).await.unwrap_err().code, Code::NotCommitted);
+    rig.discard();
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replayable_fork_does_not_sit_out_its_servers_wait_for_a_leader() -> Result<()> {
+    let rig = rig_with_clients_on(&[ServerId(4)]).await?;
+    let mut fork = ReplayableFork::open(rig.probe.client(), None).await?;
+    assert_eq!(fork.server(), 4);
+    rig.network.partition(&[ServerId(4)]);
+    // It does not rebuild when lost, so this fails if the commit waits until the fork is given up.
+    assert_eq!(fork.commit(vec![]).await?, rig.probe.tip().await?);
+    assert_ne!(fork.server(), 4);
     rig.discard();
     Ok(())
 }
