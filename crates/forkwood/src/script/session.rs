@@ -18,7 +18,7 @@ use forkwood_trees::{
 use futures::future::{FutureExt, ready};
 use std::iter::Peekable;
 use std::sync::Arc;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 
 const BLOCK_READS_AT_ONCE: u32 = 32;
 
@@ -31,6 +31,8 @@ pub struct Session {
     forks: Forks,
     refusals: Refusals,
     block_reads: Arc<Semaphore>,
+    /// Shared by the publishes that have no answer yet, and so count as in doubt.
+    publishing: Arc<RwLock<()>>,
 }
 
 impl Session {
@@ -42,6 +44,7 @@ impl Session {
             target,
             script: script.into(),
             block_reads: Arc::new(Semaphore::new(BLOCK_READS_AT_ONCE as usize)),
+            publishing: Arc::default(),
         }
     }
 
@@ -56,11 +59,18 @@ impl Session {
                 }
                 Ok(()) if matches!(op, Op::Publish) => {
                     match self.refusals.check(&fork, number).await {
-                        Ok(()) => return Some(self.run_on_fork(&fork, vec![(number, op)]).await),
-                        Err(held_back) => Err(match self.forks.get(&fork) {
-                            Ok(fork) => fork.answer_to_unsent_publish(held_back),
-                            Err(_) => held_back,
-                        }),
+                        Ok(()) => {
+                            let unanswered = self.publishing.clone().read_owned().await;
+                            let pending = self.run_on_fork(&fork, vec![(number, op)]).await;
+                            return Some(pending.inspect(|_| drop(unanswered)).boxed());
+                        }
+                        Err(held_back) => {
+                            drop(self.publishing.write().await);
+                            Err(match self.forks.get(&fork) {
+                                Ok(fork) => fork.answer_to_unsent_publish(held_back),
+                                Err(_) => held_back,
+                            })
+                        }
                     }
                 }
                 thawed => {

@@ -25,7 +25,7 @@ fn hosts_found_one_cluster_and_clients_get_only_their_role() {
         (&json!(1), &json!("permission_denied"))
     );
     shell.fails("issue client bob --role admin --dir c --out bob", &["exists"]);
-    shell.fails("issue client eve --role peer --dir c", &["committer or admin"]);
+    shell.fails("issue client eve --role peer --dir c", &["sequencer or admin"]);
 }
 
 #[test]

@@ -15,7 +15,9 @@ async fn connect(shell: &Shell) -> Client {
 
 /// Gives a script that runs one line at a time, with its forks on this server.
 fn script_on(shell: &Shell, address: &str) -> impl FnMut(Value) -> Value + use<> {
-    shell.write("c/own.toml", format!("prefer = {address:?}\n{}", shell.read("c/client.toml")));
+    // A script that was started just before may be reading the file.
+    shell.write("c/next.toml", format!("prefer = {address:?}\n{}", shell.read("c/client.toml")));
+    std::fs::rename(shell.path("c/next.toml"), shell.path("c/own.toml")).unwrap();
     #[allow(clippy::zombie_processes, reason = "it ends with its input, when the test does")]
     let mut run = shell.command("run --cluster c/own.toml").spawn().unwrap();
     let mut answers = BufReader::new(run.stdout.take().unwrap()).lines();

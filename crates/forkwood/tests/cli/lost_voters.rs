@@ -156,11 +156,10 @@ fn cursors_archives_mirrors_and_followed_backups_go_on_across_the_leap() {
     assert!(leapt > 1 << 32);
     shell.commit_blocks(CLUSTER, 4..=9);
 
-    // The second is as release 0.3.0 gave it.
-    for cursor in [cursor.to_string(), (cursor.as_u64().unwrap() as u32).to_string()] {
-        let events = shell.ok(&format!("events {CLUSTER} --cursor {cursor} --count 6"));
-        assert!(events.contains(&leapt.to_string()), "{events}");
-    }
+    let events = shell.ok(&format!("events {CLUSTER} --cursor {cursor} --count 6"));
+    assert!(events.contains(&leapt.to_string()), "{events}");
+    let untagged = cursor.as_u64().unwrap() as u32;
+    shell.fails(&format!("events {CLUSTER} --cursor {untagged} --count 6"), &["release 0.4.0"]);
     for block in [2, leapt] {
         let roots = shell.script(CLUSTER, &[serde_json::json!({"op": "roots", "block": block})]);
         assert!(roots[0].get("error").is_none(), "{roots:?}");
