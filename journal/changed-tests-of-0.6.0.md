@@ -70,7 +70,7 @@ These were found by comparing the text of every Rust test before and after, and 
 | `beat::few_rounds_never_wait_and_more_leave_together_after_a_round_trip` | Four tests of [the new beat](the-beat.md) | As strict for the few and for sharing. Hanging rounds had lost their test, and have `rounds_that_hang_hold_up_a_client_whose_own_are_answered_for_a_few_flights_only`. **The promise is weaker:** a hundred that hang cost another client up to half a flight a round for eight flights, where they cost nothing |
 | Four runs in `routes::tests` | They keep their limits, but for a second run of 3,000 rounds | **Weaker, and mended in part.** The first run was not bounded. It may now take 1% longer than with the own copy alone, and 2% more messages than the second. The own copy gets as few as 11.1 of its 13 messages, where 12.9 was asked |
 | "A little further" there | It is 0.1 ms, where it was 0.5 | **Weaker by design.** A copy that is 0.5 ms further is now left. `a_copy_at_the_margin_costs_no_time_and_no_messages_whether_it_is_left_or_not` keeps that case and its limit on messages |
-| `replay::a_fork_stays_where_it_is_while_every_server_is_sluggish`, which is new | The same | Sound. Its author saw it pass with the comparison's result ignored. But a comparison that is lost also clears the server's mark, which alone keeps the fork. With the comparison taken out it fails, with four moves in each of three runs |
+| `replay::a_fork_stays_where_it_is_while_every_server_is_sluggish`, which is new | The same | Sound. Its author saw it pass with the comparison's result ignored. But by reading, the comparison also ends the server's spell if the other is no quicker, which alone keeps the fork. With the comparison taken out it fails, with four moves in each of three runs |
 | `a_slow_server_is_left_unless_the_others_are_further_than_it_is_slow`, in Rust and TypeScript | The slow server is on another machine | As strict for those. One on the client's machine is [kept by design](moves.md), and has a test of its own |
 | `publishing::validators_that_come_before_the_block_…` and `a_server_that_is_short_of_memory_…` | The validators' server is unwell, so it checks no share of the proof | **Weaker, and mended** for the first, since a well server is the usual case. `nor_is_a_key_searched_for_if_their_server_checks_a_share_of_the_proof` runs it on one. Waiting for the announcement in place of the fetches is as strict, and so is waiting for a whole layer |
 | `publishing::a_layer_leaves_before_its_proof_and_counts_only_with_the_digest_in_the_log` | `a_layer_is_staged_without_a_verdict_…` | As strict for the digest. **Weaker in one point:** it shows that a receiver needs no verdict, but would pass if the origin kept the layer until its proof had ended. That would cost only time |
@@ -112,3 +112,7 @@ A further independent model tester made the first three edits again, and each sc
 Two gave no verdict. rewind-old-verdict needs a release build's libraries, and hung-leader-outgrows-memory ran out of time on a debug build at a load of over 100.
 
 **The independent checker** failed on all three seeds, in its Python client. That sends some writes as single `put`s, padding included, and `put(0, 0)` is now [refused](bugs/slot-zero-is-not-cleared.md). The rest of such a write was then half applied, which showed as wrong roots. With one line changed, so that a write with padding goes through `write`, the same seeds were run again, and passed, with 234,805 answers on the layouts `holders`, `holders5` and `change5` (a debug build of e242b3b2). No check was changed.
+
+After the changes to the slot it ran with that same line on seven new seeds of `holders`, `holders5`, `change5` and `change-holders`, on an optimised build of 61db7377. It found no violation in 344,511 answers under 53 faults. Its blocks are nearly all too small to be checked in shares. So an eighth run, of `holders5` on 1b1c18dc, gave a quarter of the published writes 1,800 keys a tree. That passed too, with 48,416 answers under 12 faults.
+
+`run` and `bench` of 0.5.0 and 0.4.0, with batches and with transfers, got no wrong answer from these servers on a spread state. Each `bench` had four slots of 1,200 transactions and eight validators.
