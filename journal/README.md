@@ -100,6 +100,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [the-beat](the-beat.md) | When rounds leave, when a reply is late, and how holders with a tail are avoided |
 | | [slow-holders](slow-holders.md) | How overload stays stable, and what does not shorten a round |
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
+| | [hashing-a-block-once](hashing-a-block-once.md) | Who hashes and checks a published block, how its layer is streamed, and why its bytes were not halved |
 | | [last-write-to-commit](last-write-to-commit.md) | What is in series between a builder's last write and the commit, and how a slot is timed |
 | | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |
 | | [waiting-for-the-block](waiting-for-the-block.md) | Which forks wait for a published block, for how long, and why it opens before its roots |

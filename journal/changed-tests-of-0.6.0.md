@@ -116,3 +116,16 @@ Two gave no verdict. rewind-old-verdict needs a release build's libraries, and h
 After the changes to the slot it ran with that same line on seven new seeds of `holders`, `holders5`, `change5` and `change-holders`, on an optimised build of 61db7377. It found no violation in 344,511 answers under 53 faults. Its blocks are nearly all too small to be checked in shares. So an eighth run, of `holders5` on 1b1c18dc, gave a quarter of the published writes 1,800 keys a tree. That passed too, with 48,416 answers under 12 faults.
 
 `run` and `bench` of 0.5.0 and 0.4.0, with batches and with transfers, got no wrong answer from these servers on a spread state. Each `bench` had four slots of 1,200 transactions and eight validators.
+
+## After a run of all tests on an overloaded machine
+
+| Test | Change | Why |
+|---|---|---|
+| `cli::operating_holders::a_holder_has_a_row_and_a_monitor_and_its_death_shows` | 27 blocks in place of 20, with the same limit on bytes | The fold floor rises by eight blocks or more. In 2 of 30 tries on full cores it rested at block 12, whose slices are 28,812 bytes where the test wants 30,000. With 27 it passes block 18, as it did in the usual run |
+| `cli::lasting_clients`' `script_on` | It replaces its config by a rename | Six scripts started in a row, and each rewrote the file that the last was reading. That is from reading the one failure, a broken pipe |
+| `cli::lost_voters::cursors_archives_mirrors_and_followed_backups_go_on_across_the_leap` | A cursor of 0.3.0 must be refused | That code was deleted on purpose, and the changelog has the step |
+| `cli::hosts`, and the socket's `nodes` | They expect the role `sequencer` in two messages | The role is new |
+
+Three more failed there at a load of about 300, and were left as they are. `large_blocks::the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks` had an election when its leader logged 899 ms without a core.
+Two of the socket's files ran out of their five minutes. And in TypeScript, `a new client that reaches a later voter does not believe an earlier one` believed the earlier one once. A client waits only `livenessMs` for its
+other seeds, which is the likely cause, but that was not shown.

@@ -50,5 +50,7 @@ These were only read, or seen once.
 - Extents twice stayed short after their holders had started under passing read errors.
 - A snapshot of an archive's data directory and history [speaks as the old disk did](bugs/empty-disk-vouches-for-a-gap.md), so blocks that it lacks and that were never logged may be called pruned. Only logging each append beforehand would close that.
 - If every copy of an extent loses its `crowns` while every voter needs it to replay its log, [the cluster waits for ever](bugs/wary-follower-takes-no-orders.md). This was shown, and is beyond the guarantees.
-- A server that takes a published layer no longer hashes the new roots, so a bit that flips in the origin's memory after its hashing is caught only by the audit.
+- A server that receives a published block no longer hashes its proof, nor as a rule its new roots. So a bit that flips in the memory of the origin or a checker, after its hashing and before its checksum, reaches forks, and only the audit finds it.
+- An only archive that loses its data directory and misses more than the window rejoins. But backups then fail until `adopt --gaps`, and their error says only to wait for the archive.
+- A follower whose superblock is from before its founding needs `adopt --volumes`.
 - Past about 70,000 transfers, the later parts of a named key list reach other servers late.

@@ -34,7 +34,8 @@ fn a_holder_has_a_row_and_a_monitor_and_its_death_shows() {
     let copy_bytes = status(&shell)["copy_bytes"].as_f64().unwrap();
     assert!((copy_bytes / before["disk_bytes"].as_f64().unwrap() - 1.0).abs() < 0.1);
 
-    shell.commit_blocks(CLUSTER, 1..=20);
+    // The floor rises by eight blocks or more, so it may rest that far behind the window.
+    shell.commit_blocks(CLUSTER, 1..=27);
     eventually("it has pulled slices", || {
         let row = row(&shell, 2);
         let slice_bytes = row["counters"]["slice_bytes"].as_u64();
