@@ -158,6 +158,8 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [auditing-fast-runs](auditing-fast-runs.md) | How to check blocks that are pruned before the run ends, and whose clock a history keeps |
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [where-the-time-goes](where-the-time-goes.md) | The full peak on 500 machines beside its limit: who waits, and for what |
+| | [where-the-time-goes-2](where-the-time-goes-2.md) | The programs before and after on the same 500 machines, and what stands between the slot and its limit |
+| | [figures-of-the-first-large-run](figures-of-the-first-large-run.md) | What the layout of one-core holders gave |
 | | [beside-nomt](beside-nomt.md) | The embedded store against a peer, and transfers a second with BLAKE3 |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md), [figures-before-0.4.0](figures-before-0.4.0.md) | What the first version did, and the releases |
 | | [slot-on-separate-machines](slot-on-separate-machines.md), [scaling-out](scaling-out.md), [its figures](figures-of-the-strided-base.md), [rehearsals](rehearsals.md), [large-run](large-run.md), [cost-of-the-last-features](cost-of-the-last-features.md) | Where a slot's time goes on five machines, and on many |

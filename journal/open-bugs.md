@@ -17,7 +17,7 @@ None of these loses data or gives a wrong answer in plain use, and none has a te
 
 | Bug | What is known |
 |---|---|
-| neighbours-miss-every-slot | Beside bulk writers, [the large run](large-run.md) missed 20 of 20 slots. [Their rounds did hold up others'](bugs/neighbours-miss-every-slot.md), which is fixed. Whether that load now fits is not known |
+| neighbours-miss-every-slot | [One cause](bugs/neighbours-miss-every-slot.md) is fixed, and [a later run](where-the-time-goes-2.md) missed none of six slots. Five of them took over 6 s |
 | validators-stalled | It [did not recur](bugs/known-2-validators-stalled.md) on 48 servers |
 | slot-is-missed-at-scale, lost-holder-costs-slots, slots-wait-for-slow-servers, read-between-reverts-hashes, other-speed-targets | Missed targets of speed, which the manual's page on performance has |
 | socket-lacks-init | No program that sends that request could be had |
@@ -54,3 +54,6 @@ These were only read, or seen once.
 - An only archive that loses its data directory and misses more than the window rejoins. But backups then fail until `adopt --gaps`, and their error says only to wait for the archive.
 - A follower whose superblock is from before its founding needs `adopt --volumes`.
 - Past about 70,000 transfers, the later parts of a named key list reach other servers late.
+- The witness of a published block [waits 3 s](bugs/commit-waits-again-for-a-silent-origin.md) for a frozen origin whose steps no relay has.
+- Once in 56 upsets, a holder that was restarted under load while it fetched extents was not ready after 30 s. The cause is unknown.
+- At the full peak, the first slot after a rest took 8 to 14 s. It was not traced.
