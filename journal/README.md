@@ -106,6 +106,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [waiting-for-the-block](waiting-for-the-block.md) | Which forks wait for a published block, for how long, and why it opens before its roots |
 | | [large-blocks](large-blocks.md) | Which fixed limits made large blocks slow on the servers, and what sizes them now |
 | | [slot-after-the-cliffs](slot-after-the-cliffs.md) | What those changes gained together, run by run, and what limits the slot on one machine |
+| | [slot-after-the-chains](slot-after-the-chains.md) | Both releases in turn on a quiet machine, and what the phases say of each change |
 | | [around-unwell-servers](around-unwell-servers.md) | How published blocks and holders' slices avoid slow and silent servers |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |

@@ -29,29 +29,46 @@ fifth they would make a trie two levels deeper.
 
 ## Results
 
-**Neither target has been measured as it is stated.** These runs are far smaller, and noisy: 4 million
-keys and 20 blocks, in turn, on four shared cores of a machine whose load went from 50 to 105.
+**Both targets are missed.** Forkwood commits at 4.6 times NOMT's rate, but once its folding is
+counted the lead is 1.5. Commit b888ad76 ran as a release build on a quiet machine of 32 cores and
+128 GiB, with ext4 on a virtual disk. The stores took turns, with 50 million keys and 60 timed blocks
+a run. Each kept its directory between runs. Every value was right.
 
-| Writes a second | First | Second | Third |
-|---|---|---|---|
-| Forkwood, until the last commit | 143,000 | 127,000 | 119,000 |
-| Forkwood, with its folding done | 93,000 | 90,000 | 83,000 |
-| NOMT | Cut off after 40 s | 37,000, with `--warm-up` | 29,000 |
+| Writes a second | First | Second | Third | A block's p50, ms |
+|---|---|---|---|---|
+| Forkwood, until the last commit | 204,000 | 202,000 | 163,000 | 191; 198; 255 |
+| Forkwood, with its folding done | 70,000 | 67,000 | 62,000 | |
+| NOMT, with `--warm-up` | 44,000 | 39,000 | 47,000 | 895; about 1,000; 826 |
+| The second row over NOMT's | 1.6 | 1.7 | 1.3 | |
 
-That is 2.4 and 2.8 times NOMT's rate, and every value was right. Do not quote it. NOMT's direct writes
-met a busy virtual disk, its settings were hardly tuned, and the run that was cut off may have left
-it with only half of the keys. The program does not notice a load that was cut short.
+- The settled rate is the one to compare, since folding does not keep up with commits. They took 12
+  to 15 s, and folding 23 to 24 s more. Whether longer runs fold more cheaply was not tried.
+- A block took about 1 s of CPU in Forkwood and 3 s in NOMT, so neither fills the cores. The stores
+  took 8.4 and 9.2 GB.
+- NOMT was not tuned, and was not timed without `--warm-up`. It is made for NVMe disks, and may do
+  much better on one.
+- A load of 10 million keys into NOMT failed, and its message was lost. The guess is that the
+  program gives it too few buckets at that size.
 
-Transfers had one run, with BLAKE3, 2 million leaves and blocks of 40,000. With three voters and the
-generator on the same four cores it committed 15,000 a second, and no answer was wrong. The servers
-took 117 µs of CPU a transfer and the generator 16. So 100,000 a second would take 13 cores, if a slot
-could keep that many busy.
+Earlier runs on 4 million keys and a busy machine gave 2.4 and 2.8 for the settled rate. They
+flattered Forkwood. One NOMT run there was cut off, and the program does not notice a short load.
 
-The real runs want a quiet machine. Make each three times in turn, and NOMT's also with `--warm-up`:
+Transfers had three runs of ten slots, with no wrong answer. The rate is 40,000 over the mean slot.
+The window was not full at the start, so folding did not run throughout.
+
+| | Transfers a second | Worst slot, ms | Build | Publish | Quorum | Commit | Forkable | Servers' CPU, s |
+|---|---|---|---|---|---|---|---|---|
+| First | 38,000 | 1,229 | 490 | 96 | 195 | 148 | 123 | 7.7 |
+| Second | 51,000 | 864 | 437 | 72 | 155 | 51 | 68 | 6.4 |
+| Third | 41,000 | 1,417 | 476 | 75 | 147 | 251 | 17 | 6.1 |
+
+The target needs a slot of 400 ms, and the build alone is longer. The servers keep only 6 to 8 cores
+busy, so the limit is the chain. In the builder's server, look-ups now take 180 to 210 ms, and hashing
+50 to 90. The runs differ most in the commit and the wait until the block can be forked.
 
 ```sh
-versus() { cargo run --release --manifest-path standalone/versus-nomt/Cargo.toml -- "$@"; }
-versus forkwood f; versus nomt n
+versus() { cargo run --release --manifest-path standalone/versus-nomt/Cargo.toml -- "$@" --blocks 60; }
+versus forkwood f; versus nomt n --warm-up
 forkwood bench --temporary --hash blake3 --history-blocks 8 \
   --set={execution=transfers,key_skew=1,initial_leaves=8000000,builders=1,validators=3} \
   --set={pace=flat,slots=10,txs_per_block=40000,hold_share=0,finalize_lag=2,history_depth=2}
