@@ -24,6 +24,10 @@ doc:
 reference:
     UPDATE_MANUAL=1 .ci/test --bin forkwood reference::
 
+# Adds the golden bytes of new messages between servers. It changes none that is there.
+golden:
+    UPDATE_GOLDEN=1 .ci/test --lib --test faults golden::
+
 # The EVM example on a cluster of its own. CI does not build `standalone/`.
 evm:
     #!/usr/bin/env bash

@@ -38,6 +38,8 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [builders](builders.md) | What a builder's hashing must cost, and what is done while its client is away |
 | | [hashing-in-the-round](hashing-in-the-round.md) | What a builder's server does while it waits for the holders, and a design for the rest |
 | | [reply-by-reply](reply-by-reply.md) | How a builder's write is hashed as each holder replies, and why it is not answered early |
+| | [a-write-behind](a-write-behind.md) | How a builder's writes are hashed during its next round |
+| | [wake-ups](wake-ups.md) | Why polls, one thread and awake cores gain a builder nothing on shared hosts |
 | | [choice-of-hash](choice-of-hash.md) | Where a state's hash lives, who refuses x + p, and each hash's speed |
 | | [many-moments](many-moments.md) | How a prover's witnesses fill the vector lanes |
 | | [stored-levels](stored-levels.md) | Which levels to store, and which to recompute |
@@ -56,6 +58,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [wallet-calls](wallet-calls.md) | How a wallet gets its proofs, and finds its block |
 | | [commit-path](commit-path.md) | Why a commit sends no steps, and what it still waits for |
 | | [scheduling](scheduling.md) | How bulk work gives way to reads |
+| | [a-server-to-itself](a-server-to-itself.md) | When bulk work takes every core, and every round trip of a short slot |
 | | [memory-budgets](memory-budgets.md), [one-account](one-account.md) | How no client can run a server out of memory, or hold up another |
 | | [request-time](request-time.md) | How a server tells where a request's time went |
 | Storage | [layers-and-links](layers-and-links.md) | How a layer is the same bytes on every server |
@@ -75,7 +78,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [earlier-voters](earlier-voters.md) | How no minority can lead a second chain |
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
 | | [continuous-backups](continuous-backups.md) | How a backup stays current, and how several machines write one |
-| | [last-copies](last-copies.md) | When a server that has data may be removed |
+| | [last-copies](last-copies.md), [lasting-copies](lasting-copies.md) | When a server that has data may be removed |
 | | [inventories](inventories.md) | How removals, backups and restores know who has old blocks and witnesses |
 | | [limits-in-the-log](limits-in-the-log.md) | How a limit changes everywhere with no restart, and what becomes of the configs' own |
 | | [one-config](one-config.md) | How all servers of a kind share one read-only config, and how the voters file moves |
@@ -83,6 +86,10 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [operators-commands](operators-commands.md) | How an operator's command takes effect once |
 | | [replica-self-checks](replica-self-checks.md) | How a replica finds that it has diverged, is damaged, is full or cannot be called |
 | | [sick-links](sick-links.md) | How a link that loses large packets becomes a dead one |
+| | [safe-stop](safe-stop.md) | What SIGTERM waits for |
+| | [returning](returning.md) | Who counts as having been away, and how it catches up |
+| | [rolling-upgrades](rolling-upgrades.md) | The cluster's version, what fences an old program, and generated golden bytes |
+| | [blocks-left](blocks-left.md) | How a server tells when the window will outgrow it |
 | | [archive](archive.md) | How every old block stays readable, at no cost in memory |
 | | [following-the-chain](following-the-chain.md) | How an indexer learns what happened, and what each block changed |
 | | [state-copy](state-copy.md) | How to copy a state from a peer that keeps folding |
@@ -101,12 +108,18 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [slow-holders](slow-holders.md) | How overload stays stable, and what does not shorten a round |
 | | [sliced-delivery](sliced-delivery.md) | How a published block reaches 48 servers, and what those without validators skip |
 | | [hashing-a-block-once](hashing-a-block-once.md) | Who hashes and checks a published block, how its layer is streamed, and why its bytes were not halved |
+| | [opening-a-block](opening-a-block.md) | How checkers make and send the layer, and how a block opens in stages |
+| | [testing-the-opening](testing-the-opening.md) | What held when that was attacked |
 | | [last-write-to-commit](last-write-to-commit.md) | What is in series between a builder's last write and the commit, and how a slot is timed |
 | | [validators-before-the-block](validators-before-the-block.md) | Why validators asked the holders, and uploaded what was published |
 | | [waiting-for-the-block](waiting-for-the-block.md) | Which forks wait for a published block, for how long, and why it opens before its roots |
 | | [large-blocks](large-blocks.md) | Which fixed limits made large blocks slow on the servers, and what sizes them now |
 | | [slot-after-the-cliffs](slot-after-the-cliffs.md) | What those changes gained together, run by run, and what limits the slot on one machine |
 | | [slot-after-the-chains](slot-after-the-chains.md) | Both releases in turn on a quiet machine, and what the phases say of each change |
+| | [slot-after-the-stages](slot-after-the-stages.md) | Why the default slot on one machine got slower, and transfers quicker |
+| | [points-of-the-stages](points-of-the-stages.md) | Why the stages slowed the default, and what won half of that back |
+| | [slot-of-0.6.0](slot-of-0.6.0.md) | The release's slot on one machine, against 0.5.0 and the baseline |
+| | [figures-of-0.5.0](figures-of-0.5.0.md) | What the manual measured before, and was not all measured again |
 | | [around-unwell-servers](around-unwell-servers.md) | How published blocks and holders' slices avoid slow and silent servers |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |
 | Extents | [extents](extents.md), [slices](slices.md) | How to cut a base so that growth moves nothing, and what a holder gets of a block |
@@ -117,14 +130,20 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [planner](planner.md) | Who decides where a spread state's data is |
 | | [trials-of-the-holders](trials-of-the-holders.md) | Whether the spread base meets its targets on one machine, and what it costs a whole one |
 | | [holders-as-servers](holders-as-servers.md) | How the planner and the holders became processes, and what became of `grow` and its tests |
+| | [seeding-by-the-holders](seeding-by-the-holders.md) | Where the roots of 20 billion leaves come from, and which machines they fit |
+| | [growing-under-load](growing-under-load.md) | Why healing was quadratic, and how days of room are counted |
+| | [wide-copies](wide-copies.md) | What makes a width of 130 cheaper, and what did not |
 | Clients | [transport](transport.md), [typescript-transport](typescript-transport.md) | How forks travel over gRPC, and survive a broken connection |
 | | [client-failover](client-failover.md) | How a client rides out a silent server |
+| | [fate-of-a-call](fate-of-a-call.md) | When a client may say that a call did not happen |
 | | [saying-what-is-meant](saying-what-is-meant.md) | How no request is misread, and Aztec nodes share a chain |
 | | [typescript-verifier](typescript-verifier.md) | How TypeScript verifies a block with the Rust code |
 | | [typescript-execution](typescript-execution.md) | How TypeScript executors and Aztec's callers avoid round trips |
 | | [python-package](python-package.md) | How Python gets blocking and asyncio calls from the Rust client |
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
 | | [building-through-a-view](building-through-a-view.md) | How a builder fetches once, names its key list, and waits for a late block |
+| | [building-in-parts](building-in-parts.md) | A builder's timeline, dry runs in parts, and why 200 ms slots still miss |
+| | [one-block-at-a-time](one-block-at-a-time.md) | How overload ends after a long stall |
 | | [large-and-deep-blocks-in-views](large-and-deep-blocks-in-views.md) | How a view's cache, key list and dry run are sized by need |
 | | [branches](branches.md) | How a builder tries many ways on from a half-built block for the traffic of one |
 | | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |
@@ -136,6 +155,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [tree-digests](tree-digests.md) | How a validator names a published block, whatever its cuts and encoding |
 | | [placement](placement.md) | Which server takes a fork |
 | | [moves](moves.md) | Which moves of forks between servers pay |
+| | [stolen-servers](stolen-servers.md) | Who the last validators are, and why twin forks, no beat and second copies lost |
 | | [slow-machines](slow-machines.md) | How a slow machine is told from a busy one, and why load reports are not in the heartbeat |
 | Format 2 | [fresh-pages](fresh-pages.md) | How a read knows that a page is not stale, and mapping against reading |
 | | [cold-base](cold-base.md) | What a read from disk costs, and how to keep the index in memory |
@@ -143,6 +163,8 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [batched-folds](batched-folds.md) | How to fold a large base with half the writes |
 | | [format-2](format-2.md) | Stored leaf hashes, pages for cold reads, and how to upgrade |
 | Checking | [conformance](conformance.md), [model-tests](model-tests.md) | Whether the answers are Aztec's, and a naive model's |
+| | [promises-of-0.6.0](promises-of-0.6.0.md) | What checks each promise, and what nothing does |
+| | [scripts-of-0.6.0](scripts-of-0.6.0.md) | Whether any old bug has returned, and what 320 seeds of the drill found |
 | | [changed-tests-of-0.6.0](changed-tests-of-0.6.0.md) | Which tests were replaced, and whether each replacement is as strict |
 | | [fixes-of-0.6.0](fixes-of-0.6.0.md) | What the fixes of rank 1 cost users, and which bugs they bred |
 | | [certificates-name-their-cluster](certificates-name-their-cluster.md) | Why a server's certificate must name its cluster, and how an upgraded cluster pins its members' keys |
@@ -160,6 +182,9 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [live-servers](live-servers.md) | Whether a slot waits for a server that is still copying |
 | | [where-the-time-goes](where-the-time-goes.md) | The full peak on 500 machines beside its limit: who waits, and for what |
 | | [where-the-time-goes-2](where-the-time-goes-2.md) | The programs before and after on the same 500 machines, and what stands between the slot and its limit |
+| | [failures-at-the-peak](failures-at-the-peak.md) | The fixed schedule of failures, and its rehearsal |
+| | [where-the-time-goes-3](where-the-time-goes-3.md) | The third run at the full peak |
+| | [apart-and-wide](apart-and-wide.md) | Clients apart from their servers, and 20 billion leaves |
 | | [figures-of-the-first-large-run](figures-of-the-first-large-run.md) | What the layout of one-core holders gave |
 | | [beside-nomt](beside-nomt.md) | The embedded store against a peer, and transfers a second with BLAKE3 |
 | | [baseline](baseline.md), [figures-0.1.0](figures-0.1.0.md), [figures-before-0.4.0](figures-before-0.4.0.md) | What the first version did, and the releases |

@@ -100,3 +100,28 @@ of 50 to 330 blocks a second varied with the machine's load. That run showed two
 - A damaged first state is replaced only from an archive that has that block. One that began later cannot help, even where it has the same leaves.
 - The copy before a store opens has no deadline, and the voters keep more of their logs meanwhile, as for any state copy.
 - A start builds the key index of a span before a gap, and waits for it. With billions of leaves that takes far longer than 10 s.
+
+## The files
+
+`DATA/archive/ORIGIN/` is one *span*: the blocks from a folded state at block `ORIGIN` on. There are
+several only around a gap, or after one that cannot grow. A *tape* is one run of bytes in files
+`NAME.0`, `NAME.1`, ... of 64 GiB.
+
+| File | Holds |
+|---|---|
+| `base/` | The top and the parts of a [folded state](../docs/reference/formats.md#the-folded-state), without a key index. It never changes. The span's first block is that state's `started` |
+| `layers` (a tape) | The [layer](../docs/reference/formats.md#a-layer) of each canonical block after `ORIGIN`, end to end, with links that reach back to `base/` |
+| `addresses` (a tape) | For each number after `ORIGIN`: 8 bytes of its layer's address, 4 of its head's length, and a checksum seeded with `ORIGIN` and the number. A dropped block leaves a hole |
+| `lows-T` (a tape) | For each leaf of indexed tree T past its size in `base/`: 5 bytes of the index of its key's low leaf at its block's parent, 5 of a skew-binary jump, 1 of the jump's rank, a zero, and a checksum seeded with `ORIGIN`, the tree and the index. Padding leaves holes |
+| `manifest` | `FKWDSPAN`, version 1, `ORIGIN`, the last block, a store's name (its top's salt) and the last block that was compared with that store's chain, and a checksum. Version 0.2.0 left out the store and its block. It is replaced after the tapes are synced, and the store folds no further than it says. If it is lost, a start hashes the newest 256 blocks and writes them again |
+| `keys/T/` | Only in a span that does not grow: a key index as of its last block. A start builds it again, in `keys/unfinished/`, if it is missing or damaged. Without one, keys are followed back through the next span, unless a gap lies between |
+
+`DATA/archive/orders/` has a file for each block, with the order of its writes for its witness.
+While that volume is full, new ones wait in `DATA/orders/`.
+`suspects` lists any known damage, which a start reads again.
+`DATA/archive/window/` has the layers of a store that was replaced, until a span has them or the
+chain has dropped them. Those for which it has no room are in `DATA/layers/window/`.
+`DATA/archive/unfinished/` is a span that is being made or deleted, and a
+start deletes it. `base.new/` in a span is a checked first state, which a start puts in place of
+`base/`. `ORIGIN.new/` is a complete span, which a start puts in place of `ORIGIN/` after setting
+that aside.

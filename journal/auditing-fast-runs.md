@@ -40,3 +40,20 @@ With `--plant-wrong-answers`, 100 slots of 50 transfers every 200 ms had 575 of 
 ## The hosts' clocks
 
 A recorded history of several machines passed the checker only after its times were shifted by hand, by up to 182 ms. Each process now reads the coordinator's clock 16 times when it joins, keeps the reading with the shortest round trip, and counts on from there by its monotonic clock. Its own wall clock plays no part. Drift during the run is not corrected: 50 parts in a million use up the checker's 100 ms in half an hour. This has not been run on separate machines.
+
+## The method in release 0.6.0
+
+The reference takes up to 200,000 leaves from the last window, or
+from the last 256 blocks if that is longer. Each earlier slot adds its even share of 200,000 more.
+
+Those earlier blocks would be pruned by the end, so the generator reads their leaves and paths
+during the run. It holds one fork for that, with one request of 250 reads out for at most a quarter
+of the time. This needs a window of three blocks. A run that fits the window reads nothing early.
+
+| Key of `audited` | Meaning |
+|---|---|
+| `samples`, `samples_unchecked` | The answers that clients kept for the reference, and those that it did not get to |
+| `answers`, `views` | What it checked, with the values that it read to execute transfers, and the blocks that these came from. The run fails with under 100 answers |
+| `views_read_early` | The views that it read during the run |
+| `views_unreadable` | Those that it picked, but whose base was pruned, or out of reach during the run |
+| `failures` | Any other reason why it could not read one. Each fails the run |

@@ -103,3 +103,23 @@ After `skip-catch-up`, a server with the dropped blocks went on answering reads 
 | Empty the server automatically | It may hold the last copy of acknowledged blocks |
 
 The leap is 10 million because a layer's links count blocks back in 32 bits. A server that is cut off still reports a dropped commit as won, as its client was told.
+
+## Why each clause of the survey is needed
+
+In this table, B is the voter that has forgotten.
+
+| Clause | Without it |
+|---|---|
+| Peers from every majority | A block on A and B is lost when B forgets it and elects C |
+| Taking the highest vote | B forgets that it elected a new leader, and acknowledges the old one's block |
+| Hearing the leader | The leader still counts B's forgotten copy of an entry that the surveyed peers get only later |
+| An entry of that leader's | B was elected and forgot it, while the leader before still counts B's copy |
+| That entry being chosen | The leader before still counts B's forgotten note, and `admin lost` drops its block |
+| Tickets | A candidate still counts B's forgotten vote, and gets the rest from the surveyed peers later |
+| Two rounds | Answers from different times could each catch a different voter in the middle of its loss |
+| A joint step in every change | The new set commits with B alone of those surveyed, and B forgets the change |
+| The previous voters | The voter that is being removed was elected, and still counts B's copy |
+| Hearing a server that is being added | It was elected under a change that only B had, and still counts B's copy |
+| The voters file | A voter with a disk from when it was alone hears "all members", and leads a chain of its own |
+| The entry in that file | All voters are put back, and go on from the old tip |
+| Surveying again | The target is an uncommitted entry that its only voter has lost, and no one ever campaigns |

@@ -76,3 +76,14 @@ What is left is an [assumption](../docs/guarantees.md#what-is-assumed).
 | `a_voter_that_is_restored_with_its_voters_file_from_when_it_was_alone_waits`, which was expected to fail | Its growth is refused. `one_voter_grows_to_three_and_one_that_is_restored_with_its_voters_file_waits` and its twin for seven add voters, do as a refusal says, and restore the oldest minority whole. Without the rule both fail with a second chain |
 | Five tests of `replica::former_voters` that grew 1 to 3, 2 to 5 and 3 to 7 | The same sizes and assertions, on data that 0.3.0 grew (`tests/fixtures/make-grown`) |
 | `strangers::a_voter_of_another_genesis_or_cluster_gets_nothing`, `cut_short`, `directories::a_voter_heals_from_its_base_as_it_was_founded`, and `imported` in the TypeScript tests | Their set-ups found a voter again, so they first take its voters file away |
+
+## The conditions of a change in release 0.6.0
+
+The leader checks one change at a time, and refuses it unless these hold within 5 s:
+
+| Condition | Without it |
+|---|---|
+| A majority of the resulting voters is up, can write, and is close behind the leader | Commits stop, and the change cannot be undone |
+| A majority of the present voters has the newcomer in its voters file | Their old disks would not wait for the newcomer |
+| If the voter that leaves has the newest members in its log, so has every voter that stays | Once it is wiped, one old disk could erase the change |
+| No earlier set of voters becomes, whole, under half of the new set | That minority, with its machines of that time, would lead a second chain |

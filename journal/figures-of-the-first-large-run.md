@@ -26,7 +26,7 @@ slots, p99 is the worst one. No machine was set aside by hand. **Every row misse
 | [`neighbours`](results/0.4.0-neighbours.json) | As `together`, with bulk writers, abandoned forks, and reorgs with racing commits | 220 | 20 | 20 | 10.8 / 15.8 | 6 |
 | [`pipelined`](results/0.4.0-pipelined.json) | All of a block's requests at once | 354 | 20 | 0 | 3.3 / 4.3 | 3 |
 | [`transfers`](results/0.4.0-transfers.json) | Skewed transfers on an executor's view | 500 | 20 | 0 | 2.5 / 3.0 | 1.5 |
-| [`failures`](../docs/results/network-failures.json) | Transfers with those neighbours, while machines fail | 496 | 40 | 0 | 2.7 / 5.5 | 4 |
+| [`failures`](results/0.4.0-failures.json) | Transfers with those neighbours, while machines fail | 496 | 40 | 0 | 2.7 / 5.5 | 4 |
 
 ![The time of each slot in four of the scenarios](results/0.4.0-slots.svg)
 

@@ -50,3 +50,27 @@ the one before. Guessing the page from the key, and taking each step for 16 keys
 
 **Still short of the aim** of well under a microsecond: a billion entries, lone look-ups, and clustered keys. The likely cause for the
 last is that a segment with several clusters defeats both the guess and the 8-byte words. Ending segments between clusters was not tried.
+
+## The files
+
+Each tree has a directory that maps the keys of this server's parts to leaf indices: a `manifest`
+and immutable *segments* named `ID.keys`. It leaves out padding, and the zeros of append-only trees.
+An entry holds only enough of its key to set it apart from its neighbours, so the index suggests
+leaves and the leaves decide. Integers are little-endian, and key bytes big-endian.
+
+| Part | Layout |
+|---|---|
+| Manifest | `FWKEYS\0\0`, a 4-byte format version (2), then in postcard the last block added, the top's salt, the tree, the parts and, for each of three levels, each segment's id, random salt, entries and pages; a checksum |
+| Segment | Pages of 4,096 bytes; then each page's first entry and the segment's last, as 32 key bytes padded with ones, 1 byte of length, 5 of index and 2 of reach; a checksum |
+| Page | 32 cells of 128 bytes, each ending in a checksum that also covers the segment's salt and the cell's place |
+| Cell 0 | 4 bytes for the number of cells in use; then for cells 2 to 31, the 4 bytes of its first key that follow the page's common prefix |
+| Other cells | Entries, then zeros. The last cell uses only 96 bytes |
+| Entry | 16 bits (from the lowest: 6 for the key bytes shared with the entry before, or with the page's first; 6 for the key bytes known; 3 for the index's bytes; 1 for whether it has a reach), the known bytes that are not shared, the index, the reach |
+
+Within a level, entries ascend by key and then index, and no entry's known bytes are a prefix of
+another's unless both are whole keys. A segment's first and last keys are whole, so its range is
+exact.
+
+**Reach.** In an indexed tree of a spread state, an entry also bounds the distance to its leaf's
+next key: 8 bits of exponent above 8 of mantissa, all ones for no bound. A fold adds each leaf whose
+gap has shrunk again, and a merge joins two entries of one leaf.

@@ -83,3 +83,34 @@ A mapped page that the disk cannot read raised SIGBUS, at every start if it was 
 error, but only for pages that are known to be cold. A signal handler now maps zeros over the page, which turns it into damage that the
 checksums find and repair mends. A fold must not write such zeros back, since the failure may be brief and the store may have no peer, so
 once a mapping has any it reads with `pread`, and stops at an error.
+
+## The manifest and the log of ages
+
+**A manifest** is one sector, overwritten in place: `FKWDBASE`, the version, then in postcard the
+part, the *cut*, the blocks `folded` and `started`, each tree's size at `folded`, a random salt, and
+the name, length and XXH3 of the log of ages, and optionally the XXH3-128 of each tree's root and
+size at `started`, and optionally the newest block that a top's records are of, if the state is
+spread; zeros; a checksum. A part is read only if that digest is the chain's. One without it gets it
+when it is opened beside its chain, and is not kept through a copy of the state before then. Every
+record is as at `folded`, except that one which a block up to `started` changes may be as at any of
+those blocks, or torn. The top's manifest speaks for the whole state. The cut is the number of
+parts, or 32,768 plus the level in an extent, or 0 in the top of a server that keeps no leaves.
+
+A page's *age* is the low 32 bits of the last block of the fold that last wrote it, or 0. A record's
+mask is the age of the 4 KiB page that its checksum lies in, exclusive-or its file's salt. That salt
+is the low 32 bits of XXH3 of the part's id (its low 2 bytes), the tree and the column (0 to 3, in
+the order `leaves`, `nodes`, `short`, `marks`), seeded with the manifest's. So a page of another
+time, place, tree, part or server fails its checksums, at every read.
+
+A fold writes each page once, and gives the new age to those of its other records that have the old
+one. While `started` is past `folded`, any age between them passes too. A repair keeps a page's age.
+
+The ages are in memory, at up to 8 bytes a page. `ages-0` or `ages-1` logs them: in postcard,
+entries of a file's number and a list of pages, each as its distance from the one before and its
+age. Files count by tree and then by column, without `marks`. One more number for each tree follows
+them, for its short tiles: there a page stands for 32 of the part's tiles, and its age has a bit for
+each. Past 12 bytes a page the log is written afresh under the other name. The scrub rewrites a
+damaged log or manifest from memory.
+
+A start refuses a part if its log is not its manifest's, or if two of its files lack their newest
+page, as in a copy of a running server.

@@ -47,3 +47,50 @@ No run had less memory than data. A holder reads cold pages by the same code as 
 
 - Folding waits while an index is widened, and that takes time in proportion to the tree's keys on this holder.
 - The slices of a fetch are merged in memory up to the newest block of its pieces. For a tree's newest extent at peak, that is about 1.4 MB a block, times six.
+
+## The files
+
+A holder keeps extents of the folded state. It has no chain, layers or top, so it keeps beside each
+extent what is needed to prove it.
+
+```
+DIR/holder                   what the holder is; it is called being-created until its creation has finished
+DIR/crowns                   the crown of each extent that is proved
+DIR/folding                  the journal of the one fold that is under way
+DIR/extent-T-N/              a part: manifest, ages-N, T.leaves, T.nodes and T.short
+DIR/extent-T-N.incoming/     a copy that is being fetched, with its progress in `copying`, or has yet to be proved
+DIR/extent-T-N.slices/A-B    that copy's slice of the blocks after A up to B, and a checksum
+DIR/extent-T-N.leaving/      a copy that is being deleted
+DIR/keys/T/                  the key index of tree T, for the extents that are served
+```
+
+An extent's *crown* is its id and level, a block, the tree's root and size at that block, the root
+of each of its stripes, and the siblings on the way from its own root to the tree's. The first three
+files are each replaced as a whole. Each has a magic, a version in 4 bytes, its content in
+postcard, and a checksum.
+
+| File | Magic | Content |
+|---|---|---|
+| `holder` | `FKWDHOLD` | A random name, which the key indexes have in place of the top's salt; the level; the genesis; a few bytes of the server's own |
+| `crowns` | `FKWDCRWN` | For each extent, its manifest's salt and its crown |
+| `folding` | `FKWDFOLD` | The same for the extents that take part, as they will be afterwards, and the body of a layer with their records |
+
+**A slice** is what a run of up to 128 final blocks has changed in some extents. In postcard it has
+the last block and each tree's root and size there. Then, for each extent that was asked for, it has
+the newest leaves of each changed group by position, and the siblings of the extent's crown. A leaf
+is 1 for padding, or 2 and its key, followed in an indexed tree by the next key and 8 bytes of next
+index, and in a map by the value.
+
+**A holder folds** in five steps:
+
+1. Hash the slice's leaves, with the extents' own unchanged siblings, up to the roots. This gives
+   the records and the new crowns.
+2. Write `folding`.
+3. Fold its layer into the extents, as [a whole state](../docs/reference/formats.md#the-folded-state) does.
+4. Write `crowns`.
+5. Delete `folding`.
+
+A start repeats it from step 3. It serves the extents that have the newest block among those with a
+crown. Any other has to catch up first, and one without a crown is proved by its next slice. A
+fetched copy takes the place of an old one only when it has been proved in that way. So a damaged or
+lost `crowns` or `folding` costs no extent, as long as the fork servers have its layers.

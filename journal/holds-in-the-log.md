@@ -41,3 +41,8 @@ While the voters cannot write, no node syncs a block that is not final, even one
 | `a_new_leader_waits_for_the_holds_that_the_old_one_had` | The same new test, which renews nothing and accepts no `outcome_unknown` |
 | `a node that is cut off holds up a reorg only until its hold has run out` | It asserted the bug. `…until an operator does as the refusal says` asserts the opposite, and that the reorg then goes on |
 | `a reorg waits until each other node has left the branch or stopped`, `nodes whose blocks a restore has lost go on…`, `an operator who does as the error says…`, `the operator's step also brings back…`, and the socket's `a node that died before it noted its commit…` and `…a witness of its commit that lands…` | The node that is done is retired, which for a socket deletes its directory before it stops. No assertion changed |
+
+## Details of release 0.6.0
+
+Besides a reorg that its node saw, the adapter accepts a conflicting block whose slot is later than the
+tip's, and a rival of a fork's commit, once the builder's source has given that rival too.

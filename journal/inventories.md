@@ -30,3 +30,7 @@ A doubt therefore counts against both sides: a leaver may have the block, and on
 |---|---|
 | `the_sound_archives_together_must_have_every_block` | Its five cases are in `inventory::the_others_together_must_have_every_block`, where a damaged archive has no sound blocks. `an_archive_with_a_damaged_block_is_not_counted_on` checks that link |
 | `an_unfinished_backup_is_not_taken_for_another_clusters` | A backup without the admin role now fails before it makes its directory. A witness that cannot be had leaves the unfinished one instead. Every assertion stays |
+
+## Readiness
+
+An archive is ready when it has, undamaged, all that another archive has. It does without blocks that are older than any it ever had only if that one is silent or its own disk is full, and without those that are damaged in both. A holder that has lost extents which were assigned to others meanwhile is ready once those have fetched them. A server that has its data never waits for another holder or archive.

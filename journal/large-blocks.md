@@ -69,3 +69,15 @@ publication, and then works by itself until that is open. A witness waits 3 s fo
 
 `large_blocks::*` in the server's tests, the last four of `leftovers` in the store's, and
 `a_witness_is_taken_just_if_its_verifier_allows_its_memory`. The stretched waits have only the sweep.
+
+## The room for publications in release 0.6.0
+
+Publications share M/6. One that finds no room there replaces those whose block or its rival has been
+committed, and may then take the rest of `forks_budget_bytes`. Beside another identity's
+publication, it must leave a quarter of that free. Large ones go before any fork does. A server that still has no room logs that and
+counts it in `publications_refused_total`, for which there is an alert. The block can be committed,
+but that server's validators share no work with other identities.
+
+Of one identity's publications, a server keeps the newest two. It keeps older rivals on their bases
+too, up to 16 and M/24 for all identities together. It keeps each for 12 s. Past about 20,000
+transfers that time grows in step with the block, and so do the waits for its shared work.

@@ -103,3 +103,13 @@ server's profile, with 8 builders and 20 million leaves on a busy machine:
 | Scan a chunk of a trail's keys in place of a binary search | 2.4% | 2.1% | no |
 
 The machine's noise (13.1 to 15.8 s for the same work) was larger than their sum, so the gain in total CPU is not established.
+
+## The methods of `forkwood timings`
+
+| Suite | Method |
+|---|---|
+| `aztec` | Three servers with TLS, over the Rust client; the measured server is held to 16 cores, or to 1. A block is 8,000 transactions, and 70% of its public writes update keys with Zipf popularity. In steps, it is 400 writes, each followed by 4 `low_leaf`, 3 `leaf`, 2 `path` and 1 `find`. Linux only |
+| `operations` | Medians for each way in and each `key_shape`, on small and large inputs, with keys of that shape in the folded state, the window and the fork. `run` is timed through its pipes, on an embedded store |
+| `neighbours` | A fork sends 1, 100 and 1,000 leaf reads and a 64-leaf insert in turn, to a server with 8 cores and 8 GiB, and the slowest of each counts. Beside it: nothing; eight readers that loop 40,000-leaf inserts; a frozen one with 128 inserts of 8,000 unread; one that holds its whole share and asks for more; and on a spread state, a dead holder of another copy. Linux only |
+| `archive` | Proofs and changes at old blocks and at the tip, an archive's size, and its restart |
+| `lifecycle` | One of three servers is stopped, killed, left behind and emptied, with a full window. Each time runs until it can fork the tip |

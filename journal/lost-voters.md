@@ -94,3 +94,12 @@ Four scripts of testers use the override, and so give no verdict now.
 | `override-reuses-number` | The two tests of a leader's doubtful entries |
 | `override-poisons-chain` | `catch_up::a_block_from_a_server_with_another_chain_is_not_logged` and `servers_with_blocks_that_a_majority_has_lost_stop_when_they_hear_of_it` |
 | `archive-after-override` | `after_a_restore_…` and `after_a_leap_…` in `store::faults::outlived_stores` |
+
+## Further rules of release 0.6.0
+
+A voter that catches up takes over the newest note that its survey heard
+of. Entries that a release before 0.5.0 logged all count as chosen.
+
+A server whose entries the others have lost confirms no tip. The read index names its entry, the
+leader looks for a voter's last entries before a start or a leap, and a follower takes only entries
+that follow its own last one.

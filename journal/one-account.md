@@ -54,3 +54,17 @@ A 32-core machine at a load of 40 to 120, one run each.
 - **That a count could simply replace the estimates.** One taken in the middle of a write put its first half in the store's total and in no client's, so a client passed its share by one write. A test caught it.
 - **That `ulimit -d` is a cap on memory.** It counts mappings, including stacks that were never touched and pages that were given back. It aborted a server at 517 MB of mappings and 160 MB of memory, and
   again with 190 MB added for an idle server's mappings. The test reads resident memory from outside every millisecond instead. **It has not been run under a cgroup's limit,** which also counts socket buffers and dirty pages.
+
+## Further rules of release 0.6.0
+
+- If clients' messages leave no room for bytes that arrive, their stream is reset. The client then
+  resumes its fork.
+- On a spread state, what a builder reads in bulk while it has a fork is kept for that fork's writes,
+  at 1,280 bytes a key. That takes only spare memory, and stops if it writes under a third.
+- Identities share only published work. Each one that validates any other block holds its own copy.
+- Small requests, up to M/256, never wait behind large ones, and identities that wait take turns.
+- Answers that a client does not read count against its own share. If they still hold up others, it
+  loses those forks, once the line has stood still for 0.1 s for a small request or a commit, or 6 s
+  for a large one, and 1.5 s after the first such loss.
+- A witness is made once for all who ask, and counts in full against each identity that has yet to
+  take its last byte. An identity has at most 16 witnesses made at once, and further calls wait.

@@ -2,14 +2,19 @@
 
 The README's known issues have the bugs that testers showed, and each has a file in `bugs/`. This page has the rest.
 
-## The last finds in 0.5.0
+## Shown, and without a test
 
-Each was shown on real processes, and passed without its trigger. None has a fix or a test.
+Each was shown on real processes. None loses data or gives a wrong answer.
 
 - [A late mirror with a flipped bit in an old header retries for ever](bugs/late-mirror-never-mends-old-header.md)
 - [While any one voter is dead, a late mirror never turns to the archive](bugs/late-mirror-waits-for-dead-voter.md)
 - [`forkwood mirror` drops an archive's `via`, so a late mirror cannot catch up](bugs/mirror-drops-archives-via.md)
 - [A mirror exits for good at one flipped bit in a recent header](bugs/mirror-exits-at-recent-damaged-header.md)
+- [A mirror that was stopped while the only voter was replaced does not get ready](bugs/stopped-mirror-misses-the-new-voter.md)
+- [Slots at 80% of their period can stay late](bugs/slots-stay-late-after-overload.md)
+- [Validators of a fork that was published again wait for its frozen server](bugs/extensions-wait-for-a-frozen-origin.md)
+- [After a refused promotion, the only archive cannot run as a follower again](bugs/refused-promotion-strands-the-only-archive.md)
+- [A builder's server that freezes within 0.2 s of its publish costs 1.4 to 2.7 s](bugs/frozen-builders-server-costs-over-the-limit.md), against a target of 1.5
 
 ## Recorded earlier, and not yet taken up
 
@@ -19,7 +24,7 @@ None of these loses data or gives a wrong answer in plain use, and none has a te
 |---|---|
 | neighbours-miss-every-slot | [One cause](bugs/neighbours-miss-every-slot.md) is fixed, and [a later run](where-the-time-goes-2.md) missed none of six slots. Five of them took over 6 s |
 | validators-stalled | It [did not recur](bugs/known-2-validators-stalled.md) on 48 servers |
-| slot-is-missed-at-scale, lost-holder-costs-slots, slots-wait-for-slow-servers, read-between-reverts-hashes, other-speed-targets | Missed targets of speed, which the manual's page on performance has |
+| slot-is-missed-at-scale, lost-holder-costs-slots, slots-wait-for-slow-servers, read-between-reverts-hashes, other-speed-targets | Missed targets of speed, which the manual's page on performance and [figures-of-0.5.0](figures-of-0.5.0.md) have |
 | socket-lacks-init | No program that sends that request could be had |
 
 These are limits by design:
@@ -35,7 +40,6 @@ These are limits by design:
 
 These were only read, or seen once.
 
-- A copy that advances keeps layers by the voters' room alone, so followers' disks may fill.
 - A voter that has given up its full store still reports that it cannot write while it copies.
 - Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
 - One failed read of its crowns leaves a kept holder failing `verify` until its next fold.
@@ -48,12 +52,30 @@ These were only read, or seen once.
 - A verifier that loads a 0.5.0 state's own genesis file refuses that state's padding, unless `aztec_padding` is added.
 - Holders of 0.4.0 start on data that 0.5.0 has used.
 - Extents twice stayed short after their holders had started under passing read errors.
-- A snapshot of an archive's data directory and history [speaks as the old disk did](bugs/empty-disk-vouches-for-a-gap.md), so blocks that it lacks and that were never logged may be called pruned. Only logging each append beforehand would close that.
 - If every copy of an extent loses its `crowns` while every voter needs it to replay its log, [the cluster waits for ever](bugs/wary-follower-takes-no-orders.md). This was shown, and is beyond the guarantees.
-- A server that receives a published block no longer hashes its proof, nor as a rule its new roots. So a bit that flips in the memory of the origin or a checker, after its hashing and before its checksum, reaches forks, and only the audit finds it.
 - An only archive that loses its data directory and misses more than the window rejoins. But backups then fail until `adopt --gaps`, and their error says only to wait for the archive.
 - A follower whose superblock is from before its founding needs `adopt --volumes`.
 - Past about 70,000 transfers, the later parts of a named key list reach other servers late.
-- The witness of a published block [waits 3 s](bugs/commit-waits-again-for-a-silent-origin.md) for a frozen origin whose steps no relay has.
-- Once in 56 upsets, a holder that was restarted under load while it fetched extents was not ready after 30 s. The cause is unknown.
-- At the full peak, the first slot after a rest took 8 to 14 s. It was not traced.
+- A holder that the floor has passed fetches all its extents again, one at a time. With 86 small ones on a busy machine that took 49 s. This may be the one restart in 56 that was not ready after 30 s.
+- On a spread state, a server that is behind [never hashes steps](returning.md) in place of a slow layer. So it cannot catch up over a link that is too narrow for the layers.
+- A holder's SIGTERM [does not wait](safe-stop.md) for a twin that is not ready.
+- The layer of a block that was never published is made by one server, and the others take it on its digest. So only the audit would find a bit that flipped in that server's memory in between.
+- A healing holder's folds [wait for one whole merge](growing-under-load.md) of its index.
+- With 48,000 transfers, a builder on a machine with 40% of its time stolen spent 5 to 7 s outside its requests. It was not traced.
+- Once, at a machine's load of 300 to 430, holders' folds and fetches made almost no progress for 45 s, and healing missed the checker's 60 s. No answer was wrong, and the same seed healed in 15 s at a load of 90. Starved background work is suspected.
+- A volume that has lost both slots of its superblock [has no bar](bugs/adopt-lifts-the-bar.md) against a program that is too old.
+- Hashing behind a builder keeps about one more copy of its fork's hashes, which no budget is charged for.
+- A published block's origin checks late shares itself, three at once but any number in all. At the full peak, transfers without skew took up to 12 s before [the cure for late checkers](where-the-time-goes-3.md#the-regression), and were not run after it.
+- At the full peak, one builder of transfers averaged 20 s a build in one run, nearly all in its client. It was not traced.
+- Validators' avoiding of stolen servers [showed no gain](where-the-time-goes-3.md#the-table) there.
+- At a load of 300 to 400, four Rust tests of clusters failed once, and passed later at a lower one: `idle_clients_that_have_waited_out_a_timeout_in_line_get_no_second_one`, `an_error_says_only_what_is_known`, and the `power_cuts` of holders and of followers, each with three needless errors. None was traced.
+- On a whole state, transfers are [5 to 18% slower than in 0.5.0](slot-of-0.6.0.md), and the servers send 343 MB more in a slot. By arithmetic those bytes are the key list of 0.87 MB, which 400 validators now fetch by its name and used to get with the proposal. That this also costs the time is a guess.
+- At 20 billion leaves one slot took 9.1 s, in which 54 validators [seem to have got no key list](apart-and-wide.md#where-the-time-goes-wide). It was not traced.
+- With only three servers for validators, one [took 110 of 134](apart-and-wide.md#where-the-time-goes-wide) and one none.
+- A returning zone [added 0.64 s](returning.md#on-a-quiet-machine) in one of three quiet runs, against a target of 0.5. In another, every slot of its absence was slow.
+- A break that ends just before 5 s, or one of over 3 s with `resume_ms` under 5 s, can [still lose a plain fork](bugs/returning-server-loses-a-fork.md) whose commit is waiting.
+- After all servers have paused, `bench` once counted their whole CPU in one slot. Readings that are answered out of order look like a restart to it.
+- Idle servers once reported 137 to 250 MB of forks' memory in all, 35 s after the last slot.
+- An expired authority in `ca.pem` is never refused, since trust anchors have no dates.
+- Two volumes that were formatted in the same second can pass for one embedded store's directory.
+- A server that fetches or hashes more slowly than the chain writes [never arrives](bugs/passed-server-copies-again-and-again.md).

@@ -52,3 +52,17 @@ leaves, and the peer was not really behind. With both mended, all six are caught
 - The protocol still carries padding as zeros, and a state copy sends holes as zeros.
 - A transaction with more than 8 nullifiers or 16 notes, or one that two blocks share, takes its full room in that tree.
 - A write is checked against a fork's budget beforehand as if none of it were padding.
+
+## The format of short tiles
+
+**Padding** below the size never changes. A tile is *short* if one block, or the loader, filled all
+of it, and it is padding after its first 8 leaves (16 in an append-only tree). It leaves a hole in
+`T.leaves`, and has an entry in `T.short`, which is empty in a tree without such tiles. The entry
+has the groups of those first leaves, then every node below level 5 that is above them, level by
+level: 552 bytes in an append-only tree, 960 in a set and 1,216 in a map.
+
+The [log of ages](../docs/reference/formats.md#ages) says which tiles are short, so no damage can move a tile between its two
+places. A part that was just loaded, copied or upgraded has no log yet. Until its first fold it has
+`T.marks` instead, with 4 bytes a tile: for a short one, the low 32 bits of XXH3 of the tile's
+number, seeded with the file's salt, with the lowest bit of each byte set. A tile whose mark is
+damaged by then becomes an ordinary one, and repair fills its hole.

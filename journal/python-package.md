@@ -98,3 +98,9 @@ at a load of 74 to 85. Neither side had LTO.
 
 The Rust validator took 15 ms at a like load, so the roofline is about 25 to 28. What is left of the conversions is one `to_bytes` for each key, and one more in `load`, which takes 8 ms against Rust's 3.
 Only `_PyLong_AsByteArray` or an integer's own digits would be cheaper, and both are outside the stable ABI. I had expected more from the small values: comparing first costs each wide one most of what it saves.
+
+## A signal just after a call
+
+A signal's handler can raise in your own code, just after a call has returned. To be exact
+there, compare your count of changes since the last seal with the one that `rebuild()` gives, and
+resume a stream from the cursor of the last event that you handled.

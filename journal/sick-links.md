@@ -67,8 +67,19 @@ Distance and slow proxies were not tried.
 
 - **`TCP_USER_TIMEOUT` also ends a connection whose receiver reads nothing for that long.** A paused server is cut off by its probes anyway. But a TCP proxy that passes under about 2 Mbit/s
   can keep its window shut for 1.5 s, and a large entry would then be begun again and again. Raising `leader_lease_ms` raises the timeout.
-- For that reason **clients do not set it.** Rust and Python [ask TCP whether it is retransmitting](bugs/lost-upload-explains-a-silence.md). TypeScript cannot, so an upload to a sick server
-  waits as long as 128 kB/s would explain: 2 s, doubled at each repeat.
-- A plain fork on a sick server is lost after 6 to 8 s, as on a dead one. A commit that has reached a sick server took 3.4 s, which misses the target of 3.
+- For that reason **clients do not set it.** They [ask TCP whether it is retransmitting](bugs/lost-upload-explains-a-silence.md), which only Linux tells them.
+- **A plain fork on a sick server is lost after 6 to 8 s, as on a dead one,** which misses the target of 3. Its writes are nowhere else, so to give it up sooner would lose forks to every
+  short break. `resume_ms` now shortens both waits. A secret proposal waits for its server likewise.
+- A replayable fork's commit that had reached a sick server took 3.4 s. It now looks three times as often, and so does the commit of a published proposal, which waited for 10 s.
 - Each lane finds out only when it is used. With all 34 of the committing server's connections dead at once, one block took 5.3 s.
 - A proxy that acknowledges bytes and drops them hides a dead connection from TCP. The lane for entries then still takes 20 s to be dialled again.
+
+## TypeScript's uploads
+
+Node.js cannot ask a socket about its retransmissions. So "Leave a cut-off server sooner, in every kind of commit" read them from `/proc/net/tcp` during a silence, and twelve lost uploads took 9 s and not 30. **That was taken out again.** On a busy machine, in two runs of two, both tests of slow uplinks then lost their forks to the lease, and the new test itself failed once. On a quiet one all passed. The table has every socket of the machine and was read on the event loop, which is the likely cause. That was not confirmed.
+
+**A frozen server is another matter,** since a new connection tells it from a slow link. The client now dials one after two ticks of a silence that its upload would explain, as Rust's does. If that gets no byte in three more, the server is passed over. With 9,000 leaves, a replayable fork turned to another server after 21 ticks of 125 ms without this, and by the rule after 5 or 6 with it.
+
+One thing differs from Rust. A client whose upload has already been cut does not dial, until that upload has arrived. Its link is then known to be slow, so a greeting may be late too, and each fork that started anew would add its whole record to the upload.
+
+**The plain fork's 6 s stay.** The wait is `resume_ms`, for which such a fork bears any break. The client cannot tell a break of 2 s from one that lasts, and the fork's writes are nowhere else. A shorter default would trade a late block for a lost one at each short break. A builder that must go on takes a replayable fork, or lowers the setting.

@@ -64,3 +64,22 @@ An independent model tester then found three ways in which it was less safe than
 - **That mending at a start is enough.** A test deletes every file of a running store's `layers/`. It had spared the empty ones.
 - **That every server passes through one start.** A holder has no store, so its marker was never replaced. Trying the released program on a migrated holder showed it.
 - **That any opening may migrate.** `export` and `run` opened a stopped server's directory for writing, to finish what a crash had left. That would have barred it to its own release, so they now only read one that has markers.
+
+## The fields and the small files
+
+The JSON files, `followed`, a mirror's `receipts`, and a voter's `receipt-key` and `recorded` end in
+a line break, `xxh3 `, 16 hex digits of the XXH3 of what comes before that, and a line break. Those
+from before release 0.6.0 lack this.
+
+A slot of a superblock has these fields:
+
+| Field | What it says |
+|---|---|
+| Place, disk | Which of the four it is, and a random id. `base/` and `layers/` have their directory's. The log knows a history by its own, which is 0 for one that was restored, or begun before release 0.5.0 |
+| Server | The XXH3 of its cluster's name, and its id. If a directory and a volume both have one, that decides whether they belong together, and otherwise the disk does |
+| In the directory | Whether its volumes have got theirs; whether it has a history, or has ended one; the blocks that it skipped by copying a state; whether it began empty as a voter; whether it has diverged |
+| In `base/` and `layers/` | Unless it is a server's, the inode and birth time of the directory that has last opened them |
+| In `archive/` | The oldest block that has had its order there; whether it has yet to move beside the directory |
+
+Releases 0.3.0 to 0.5.0 had empty files instead. The first opening for writing replaces them, and
+raises the version of `chain`, so that those releases refuse the directory.

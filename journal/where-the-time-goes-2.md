@@ -37,11 +37,11 @@ A slot is *missed* if it has no commit by its deadline. It ends later, when 99% 
 | Before | [Default, one slot after another](results/peak-flat-2-before.json) | 6 | 4 | 6 | 6.8 / 8.9 | 2.7 | 2.5 |
 | Before | [8,000 skewed transfers, likewise](results/peak-transfers-2-before.json) | 10 | 0 | 0 | 2.3 / 3.3 | About 0.45 | 5 |
 | After | [Default, one slot after another](results/peak-flat-2.json) | 8 | 1 | 2 | **5.4 / 7.7** | **2.45** | **2.2** |
-| After | [Default, on the clock](../docs/results/network-peak.json) | 15 | **6** | 8 | **6.0 / 8.6** | 2.45 | 2.5 |
-| After | [8,000 skewed transfers, one slot after another](../docs/results/network-transfers.json) | 20 | 0 | 0 | **1.7 / 2.5** | About 0.45 | 4 |
-| After | [48,000 transfers, likewise, with 10 builders](../docs/results/network-large.json) | 4 | 0 | 3 | 6.0 / 6.7 | About 2.4 | 2.5 |
-| After | [The neighbours, on the clock](../docs/results/network-neighbours.json) | 6 | 0 | 5 | 6.1 / 6.6 | 2.45 | 2.5 |
-| After | [1,000 transfers every 200 ms, with 4 builders](../docs/results/network-fast.json) | 100 | **100** | 100 | 0.44 / 0.66, of the 70 that committed | About 0.08 | 5 |
+| After | [Default, on the clock](results/peak-2-peak.json) | 15 | **6** | 8 | **6.0 / 8.6** | 2.45 | 2.5 |
+| After | [8,000 skewed transfers, one slot after another](results/peak-2-transfers.json) | 20 | 0 | 0 | **1.7 / 2.5** | About 0.45 | 4 |
+| After | [48,000 transfers, likewise, with 10 builders](results/peak-2-large.json) | 4 | 0 | 3 | 6.0 / 6.7 | About 2.4 | 2.5 |
+| After | [The neighbours, on the clock](results/peak-2-neighbours.json) | 6 | 0 | 5 | 6.1 / 6.6 | 2.45 | 2.5 |
+| After | [1,000 transfers every 200 ms, with 4 builders](results/peak-2-fast.json) | 100 | **100** | 100 | 0.44 / 0.66, of the 70 that committed | About 0.08 | 5 |
 
 **No target for these loads is met.** They were 4 / 5 s on the clock with no slot missed, 1.0 / 1.5 s for transfers, 6 s at worst for large blocks and the neighbours, and 1% missed at 200 ms.
 

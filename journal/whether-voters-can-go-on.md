@@ -36,3 +36,10 @@ The last is a comparison, so that each step of curing a full cluster passes. Wit
 - A dead voter cannot be removed or drained beside a nearly full one. It can be replaced.
 - A voter needs up to 1.7 s to notice a broken link. A fault within that time before a command is like one just after it.
 - A leader that reaches no majority with room stays, even if another voter would reach one. `admin hand-over` moves it.
+
+## The rule in release 0.6.0
+
+For a change of voters, one of the voters that remain must reach a majority of them, in both directions, and that
+majority must be able to write and have room for blocks. Where room is short already, a change only
+must not make it shorter, so full voters can be replaced one by one. Drains and hand-overs pass the
+same test.

@@ -10,7 +10,8 @@ const drivers = [
   ...Array.from({ length: 10 }, (_, seed) => [`seed ${seed + 1}`, random(seed + 1)]),
 ];
 
-describe('replies', { concurrency: 4 }, () => {
+// Each is a chain of round trips, which on a busy machine mostly waits for a core.
+describe('replies', { concurrency: 8 }, () => {
   for (const [number, [name, drive]] of drivers.entries()) {
     for (const isEmbedded of [true, false]) {
       const ids = number % 2 === Number(isEmbedded);

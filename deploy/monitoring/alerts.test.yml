@@ -14,6 +14,7 @@ tests:
       - { series: 'forkwood_extents_short{job="forkwood"}', values: 0+0x30 9+0x30 }
       - { series: 'forkwood_extents_unreadable{job="forkwood"}', values: 0+0x60 }
       - { series: 'forkwood_holders_lacking_bytes{job="forkwood"}', values: 0+0x60 }
+      - { series: 'forkwood_holders_room_days{job="forkwood"}', values: 7x60 }
       - { series: 'forkwood_width{job="forkwood"}', values: 30x60 }
       - { series: 'forkwood_backup_lag_seconds{job="forkwood",backup="monday"}', values: 0+60x60 }
       - { series: 'forkwood_backup_lag_seconds{job="forkwood",backup="tuesday"}', values: 1x60 }
@@ -53,6 +54,8 @@ tests:
       - { series: forkwood_layers, values: 1000x60 }
       - { series: forkwood_history_blocks, values: 256x60 }
       - { series: forkwood_finality_lag_blocks, values: 240x60 }
+      - { series: forkwood_blocks_left_for_keys, values: 0x60 }
+      - { series: forkwood_blocks_left_for_disk, values: 90-1x60 }
       - { series: forkwood_fork_bytes, values: 90x60 }
       - { series: forkwood_fork_limit_bytes, values: 100x60 }
       - { series: forkwood_extents_unreadable, values: 1x60 }
@@ -60,6 +63,7 @@ tests:
       - { series: 'forkwood_extents_short{instance="a"}', values: 2+0x40 stale }
       - { series: 'forkwood_extents_short{instance="b"}', values: _x42 2+0x20 }
       - { series: forkwood_holders_lacking_bytes, values: 1000x60 }
+      - { series: forkwood_holders_room_days, values: 6x60 }
       - { series: forkwood_width, values: 31x60 }
       - { series: forkwood_backup_lag_seconds, values: 0+60x60 }
       - { series: 'forkwood_backup_lag_seconds{job="restarted"}', values: 1x10 stale }
@@ -82,11 +86,14 @@ tests:
           - { labels: '{alertname="ForkwoodDiskDamaged"}', value: 1 }
           - { labels: '{alertname="ForkwoodFoldingBehind"}', value: 1 }
           - { labels: '{alertname="ForkwoodWindowTooShort"}', value: 1 }
+          - { labels: '{alertname="ForkwoodWindowOutgrowsMemory"}', value: 1 }
+          - { labels: '{alertname="ForkwoodWindowOutgrowsDisk"}', value: 1 }
           - { labels: '{alertname="ForkwoodMemoryShort"}', value: 1 }
           - { labels: '{alertname="ForkwoodLimitsDoNotFit"}', value: 1 }
           - { labels: '{alertname="ForkwoodExtentsUnreadable"}', value: 1 }
           - { labels: '{alertname="ForkwoodExtentsShort"}', value: 1 }
           - { labels: '{alertname="ForkwoodHoldersLowOnRoom"}', value: 1 }
+          - { labels: '{alertname="ForkwoodHoldersFillingUp"}', value: 1 }
           - { labels: '{alertname="ForkwoodCopiesTooWide"}', value: 1 }
           - { labels: '{alertname="ForkwoodDiskFilling"}', value: 1 }
           - { labels: '{alertname="ForkwoodBackupBehind"}', value: 1 }

@@ -105,6 +105,21 @@ groups:
         annotations:
           summary: "Blocks are finalized {{ $value }} blocks late, near the window's end or past it"
           action: Lengthen the window with `forkwood admin history`, or it makes blocks final before the chain does.
+      - alert: ForkwoodWindowOutgrowsMemory
+        # The series exists only while the budget is going to fill, as does the next.
+        expr: forkwood_blocks_left_for_keys
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has memory for the keys of {{ $value }} more blocks like the newest"
+          action: Add memory, raise `window_budget_bytes`, or shorten the window with `forkwood admin history`.
+      - alert: ForkwoodWindowOutgrowsDisk
+        expr: forkwood_blocks_left_for_disk
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has disk for {{ $value }} more blocks like the newest"
+          action: Add disk, or shorten the window with `forkwood admin history`.
       - alert: ForkwoodMemoryShort
         expr: >
           forkwood_memory_bytes / forkwood_memory_limit_bytes > 0.75
@@ -143,6 +158,13 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has no room for every copy of a state that is a tenth larger"
           action: Start more holders before commits are refused. `forkwood status` says how much disk.
+      - alert: ForkwoodHoldersFillingUp
+        expr: min by (job) (forkwood_holders_room_days) < 7
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.job }} has room on its holders for {{ printf "%.1f" $value }} days of growth'
+          action: Start more holders, or larger ones and then remove the small ones.
       - alert: ForkwoodCopiesTooWide
         expr: max by (job) (forkwood_width) > 30
         for: 15m

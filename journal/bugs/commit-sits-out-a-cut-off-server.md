@@ -9,4 +9,7 @@ The server's status is read again after the other's answer, or the end of a long
 
 **Tests.** `a_replayable_fork_does_not_sit_out_its_servers_wait_for_a_leader` in `faults/sending_on.rs`, and its twin in `lasting-clients.test.ts`.
 
-**What stands.** A plain fork still waits about 6 s, as it does for a dead server. `commit_proposal` waits 10 s at the server that sealed it.
+**Later,** the commit of a published proposal got the same watch. It goes to the others under the same attempt, so nothing is barred. A plain fork sits out a break for `resume_ms`, if that is under the server's 5 s.
+Both have tests beside the first.
+
+**What stands.** By default a plain fork still waits about 6 s, as it does for a dead server. `a_plain_fork_is_given_up_soon_by_default` is expected to fail.

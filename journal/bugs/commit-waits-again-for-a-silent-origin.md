@@ -10,6 +10,6 @@
 
 In 21 more freezes every server then had the block within 1.3 s.
 
-**What stands.** The witness of a published block needs its steps. If no relay has them, it still waits 3 s for the origin before it looks for the committed block.
+The witness of a published block needs its steps, and still waited 3 s for them. It now ends that wait by the same rule, and takes the committed block.
 
 **Test.** `faults::extents::checkers::a_commit_does_not_wait_again_for_an_origin_that_a_validator_has_found_silent` in the store failed before.

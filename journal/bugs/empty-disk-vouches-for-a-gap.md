@@ -16,6 +16,6 @@
 
 **Cost.** An only archive that loses its data directory, and is down for longer than the window, has a true gap that nothing can tell from this one. Its operator runs `forkwood adopt --gaps`. That excuses no block which the log has seen written.
 
-**What stands.** A snapshot of both disks speaks as the old disk did. If it lacks only blocks that were never logged, and the server then has to copy the state, they are called pruned. Only the first option above would close that.
+**What stood.** A snapshot of both disks spoke as the old disk did. [That has since been fixed](snapshot-vouches-for-a-gap.md).
 
 **Tests.** `directories::superblocks::an_empty_disk_does_not_vouch_for_a_history_that_lacks_its_last_second` and `a_gap_is_believed_of_the_disk_that_has_skipped_it_or_of_the_operator`.

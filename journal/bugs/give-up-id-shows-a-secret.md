@@ -9,12 +9,12 @@ Asked beforehand, it also kept the proposal from ever being given up. And a sear
 
 **Fix.** They now have a fixed prefix of 48 bits and 80 bits of BLAKE3. The replica refuses such an id in any other command, and no proposal id with that prefix is given up on a client's behalf.
 
-**Tests.** `no_client_can_take_or_read_the_verdict_…` in the replica's `commits.rs`, and `a_proposal_whose_holder_is_away_…` in the store's `proposal_rules.rs`.
+**Tests.** `no_client_can_take_or_read_the_verdict_…` in the replica's `commits.rs`, and `a_proposal_whose_holder_is_away_…` in the store's `lost_proposals.rs`.
 
 **Cost.** One random attempt id in 2^48 is `invalid_argument`. No release has logged the earlier ids.
 
 **Still so.** One who watches the count of log entries while a server is away can tell that an id was a secret, once it no longer is: it is then given up a second time.
-`a_secret_that_has_ended_takes_no_more_entries_…` in `proposal_rules.rs` shows that, and is expected to fail. The watcher must know the random id already, and learns nothing of the writes. These were judged on paper:
+`a_secret_that_has_ended_takes_no_more_entries_…` in `lost_proposals.rs` shows that, and is expected to fail. The watcher must know the random id already, and learns nothing of the writes. These were judged on paper:
 
 | Option | Against |
 |---|---|

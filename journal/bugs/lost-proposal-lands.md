@@ -8,6 +8,6 @@
 
 **Fix.** A commit is told that a proposal is lost only after the log has given it up. The log orders the two, so the caller gets either the earlier commit's block or a loss that holds.
 
-**Test.** `a_commit_is_told_that_a_proposal_is_lost_only_once_…` in the store's `model/proposal_rules.rs`.
+**Test.** `a_commit_is_told_that_a_proposal_is_lost_only_once_…` in the store's `model/lost_proposals.rs`.
 
 **Cost.** The first commit of an unknown id costs a log entry, and is `unavailable` without a majority. A read or fork of such an id still logs nothing, so its `fork_not_found` says only that no server has the proposal now.

@@ -10,4 +10,6 @@ A connection that ends this way doubles nothing, and its server stays last in th
 
 **Test.** `an_upload_whose_packets_are_lost_explains_no_silence` has the kernel drop a connection's packets. `a_slow_upload_is_not_taken_for_a_dead_connection` still holds.
 
-**What stands.** Node.js cannot read `TCP_INFO`, so the TypeScript client keeps the old rule, as does Rust off Linux. A frozen server's kernel acknowledges what its buffer holds, and looks like a slow proxy.
+Node.js cannot read `TCP_INFO`, so the TypeScript client finds the same count in `/proc/net/tcp`, once a tick while an upload is being excused. Its test loses twelve uploads in a row.
+
+**What stands.** Off Linux, both keep the old rule. A frozen server's kernel acknowledges what its buffer holds, and looks like a slow proxy.

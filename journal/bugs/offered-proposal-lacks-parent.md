@@ -6,6 +6,6 @@
 
 **Fix.** When the parent is lost, it asks once more for the proposal, and goes by that answer. It fetches no parent twice, so tries do not multiply with depth.
 
-**Test.** The store's `proposal_rules::a_proposal_that_ends_with_its_parent_just_after_it_was_offered_is_lost`.
+**Test.** The store's `lost_proposals::a_proposal_that_ends_with_its_parent_just_after_it_was_offered_is_lost`.
 
 **Cost.** One more question to a peer, in that case only.

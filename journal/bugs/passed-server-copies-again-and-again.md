@@ -24,4 +24,16 @@ and no rule could help it.
 
 **Test.** `replica::floor::a_copy_that_advances_is_waited_for_beyond_the_disks_budget_for_pins`.
 
-**What stands.** A copy during which the chain adds over 8,192 blocks, or keys for over a 32nd of the leader's memory, is still passed. Larger budgets would only move that limit, and without any a slow copy could end every server. The cure is a copy that drops the layers which the floor has passed and goes on from there. That is a new mechanism, and was not built. `a_slow_copy_is_waited_for_beyond_the_budget_for_files` is expected to fail.
+## Past every budget
+
+**What was left.** A copy during which the chain added over 8,192 blocks, or keys for over a 32nd of the leader's memory, was still passed. It fetched the rest of its layers, hashed them all, opened, and only then began again from nothing. And the floor waited by the voters' room alone, so followers' disks could fill.
+
+**Wrong guess: that a passed copy has something to go on from.** A copy of a spread state is its layers and a small top. Once the floor is past its tip, every layer that it has is useless. The gain is in noticing before that.
+
+**Fix.** Once the donor has folded over half of the layers that it lent, the copy takes a new top, drops the layers below that, keeps the others, and fetches those that have come since. So it never ends below the floor, and its check begins with at least half of the margin. A try that has lost its session keeps its layers in the same way. Each server's load report says whether it has room for the budget once more, and the floor waits beyond the budget only while all that are ready do.
+
+**Cost.** A top and a chain file for each new round. Larger budgets would only have moved the limit, and without any a slow copy could end every server.
+
+**Tests.** `replica::floor::a_slow_copy_that_the_floor_passes_goes_on_from_there` and `…::a_copy_is_not_waited_for_beyond_the_budget_while_a_follower_lacks_the_room`. The first replaces `a_slow_copy_is_waited_for_beyond_the_budget_for_files`, which was expected to fail. That one asked for a floor that waits without bound, which would contradict `a_new_servers_copy_is_waited_for_and_one_that_hangs_only_within_the_budget`. The new one asserts what it was after: the first store that the server opens is not below the floor.
+
+**What stands.** A server that fetches, or hashes, more slowly than the chain writes never arrives.

@@ -8,6 +8,6 @@
 
 **Fix.** While there is no copy, all are asked again, after 50 ms and after 400 ms more, within the same 5 s.
 
-**Test.** `a_publish_outlasts_the_breaking_of_all_links_at_once` in the store's `proposal_rules.rs`. It fails the requests itself, and has no certificates.
+**Test.** `a_publish_outlasts_the_breaking_of_all_links_at_once` in the store's `lost_proposals.rs`. It fails the requests itself, and has no certificates.
 
 **Cost.** A publish that no peer can copy fails later: after three rounds, and at most 5 s.

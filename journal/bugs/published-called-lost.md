@@ -10,7 +10,7 @@
 to anyone for `lease_ms` and 10 s more. Reports are passed on, so one broken link is no silence, and a server that is itself out of touch judges nobody. The clients needed no change.
 A peer now answers alike for a secret proposal and an unknown id. The search used to end early at a secret one, which would have shown as another error code.
 
-**Tests.** `no_proposal_is_called_lost_while_…` in the store's `proposal_rules.rs`, `a_proposal_is_in_doubt_until_…` in the server's `proposals.rs`, and "a published proposal is not called lost while its holders are paused" in TypeScript.
+**Tests.** `no_proposal_is_called_lost_while_…` in the store's `lost_proposals.rs`, `a_proposal_is_in_doubt_until_…` in the server's `proposals.rs`, and "a published proposal is not called lost while its holders are paused" in TypeScript.
 
 **Cost.** For 70 s after a machine falls silent, a proposal that is really lost is `unavailable`. An unpublished one whose home lost power used to be `fork_not_found` after 6 s.
 
@@ -24,7 +24,7 @@ A peer now answers alike for a secret proposal and an unknown id. The search use
 The holder ends its copy when it applies the entry, and a server that has applied it takes no copy from one that has not. A removed server that may still run is treated as a silent one.
 The verdict is kept under an attempt id that is derived from the proposal's, so the chain has no new table. If a server that answers has the proposal as a secret, another id is given up in its place: a stranger's question neither ends it nor shows that it exists.
 
-**Tests.** `a_proposal_that_is_called_lost_behind_a_long_partition_is_never_committed` in the server's `proposals.rs`, and `a_proposal_whose_holder_is_away_…` in the store's `proposal_rules.rs`.
+**Tests.** `a_proposal_that_is_called_lost_behind_a_long_partition_is_never_committed` in the server's `proposals.rs`, and `a_proposal_whose_holder_is_away_…` in the store's `lost_proposals.rs`.
 
 **Cost.** One log entry and one kept verdict for each id that is asked for in vain while a server is away. Readers can cause 4,096 on a server, and then one a second; past that they get `unavailable`. The log and the chain file each have a new variant.
 

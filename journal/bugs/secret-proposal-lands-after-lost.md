@@ -9,7 +9,7 @@
 **Fix.** A server tells its peers who made a secret, and the maker's commit elsewhere is `unavailable` while the home has it. Neither client changed.
 The same mistake was in two more places, where the home had dropped its copy before or during the commit and said so without the log. Both now have the proposal given up first.
 
-**Tests.** `a_makers_commit_of_a_secret_…` in the store's `model/proposal_rules.rs`, `a_maker_that_is_cut_off_…` in the server's `proposals.rs`, and "a commit that cannot reach its unpublished proposal…" in TypeScript. A copy that is dropped during the commit's proof has no test.
+**Tests.** `a_makers_commit_of_a_secret_…` in the store's `model/lost_proposals.rs`, `a_maker_that_is_cut_off_…` in the server's `proposals.rs`, and "a commit that cannot reach its unpublished proposal…" in TypeScript. A copy that is dropped during the commit's proof has no test.
 
 **Considered.** Giving up the real id for its maker. A client asks other servers after the briefest silence of the home, so one reset connection would end a healthy proposal and its fork.
 

@@ -40,6 +40,7 @@ class Server:
     disk: Disk = Disk.SOUND
     is_drained: bool = False
     is_retiring: bool = False
+    was_promoted: bool = False  # It has run as a follower, and was then to become a voter.
     knows_its_fellows: bool = True  # It was founded with all the files that `init` gave it.
     process: subprocess.Popen[str] | None = None
     history: set[int] = field(default_factory=set)  # The old blocks that its volume has had.

@@ -134,6 +134,7 @@ def promote(w: World, dice: Dice) -> None:
     if followers and dice.chance("follower", 70):
         new = w.choose(dice, followers)
         new.stop(gently=True)
+        new.was_promoted = True
         for key in ("archive", "takes_clients"):
             set_key(new.config, key, None)
         new.config.write_text(new.config.read_text().replace('"follower"', '"voter"'))
@@ -189,12 +190,17 @@ def upgrade(w: World, dice: Dice) -> None:
         raise Stuck("the earlier release does not complete its copies")
     for server in w.cluster.servers:
         server.stop(gently=True)
-    needs_command = " 0.1." in w.host.must(w.cluster.program, "--version").out
+    release = w.host.must(w.cluster.program, "--version").out.split()[1]
+    needs_command = release < "0.2"
     w.cluster.program = w.program
     for server in w.cluster.members if needs_command or dice.chance("command", 30) else []:
         done = w.offline(dice.sub(server), "upgrade", "--config", server.config)
         if not done.ok:
             raise Violation("does not upgrade", f"{server}: {done}")
+    # The changelog's step for a plain follower that 0.3.0 or earlier made a voter.
+    for voter in w.cluster.having("voter"):
+        if release < "0.4" and voter.was_promoted and not voter.is_archive:
+            w.host.must(w.program, "adopt", "--data", voter.data, "--no-history")
     # The changelog's step for a client's config of 0.3.0 or earlier.
     client = w.cluster.client.read_text()
     if "\ncluster = " not in f"\n{client}":

@@ -73,3 +73,33 @@ def test_past_the_limit_a_dry_run_and_a_list_are_refused(client):
         with pytest.raises(forkwood.InvalidArgumentError, match="at most 2097152 keys"):
             call()
     assert view.roots() == view.base.trees
+
+
+def test_a_dry_run_in_parts_gives_each_transaction_once_with_its_keys_at_hand(cluster, client):
+    firsts = range(3 * FIRST, 3 * FIRST + 6000)
+    fork = client.fork()
+    fork.write({MAP: {slot: slot + STEP for slot in firsts}})
+    fork.commit()
+
+    def follow(view, slot):
+        return view.get(MAP, view.get(MAP, slot) or slot)
+
+    async def follow_later(view, slot):
+        return await view.get(MAP, await view.get(MAP, slot) or slot)
+
+    view, given = client.view(), []
+    for part in view.dry_run_in_parts(iter(firsts), follow):
+        given += [slot for slot in part if follow(view, slot) is None]
+    assert (given, view.fetches.keys, view.fetches.misses) == (list(firsts), 12_000, 0)
+    assert list(view.dry_run_in_parts([], follow)) == []
+
+    async def main():
+        view = await (await forkwood.connect_async(cluster.config, **PATIENT)).view()
+        given = []
+        async for part in view.dry_run_in_parts(firsts, follow_later):
+            given += [slot for slot in part if await follow_later(view, slot) is None]
+        return given, view.fetches.misses
+
+    assert asyncio.run(main()) == (list(firsts), 0)
+    with pytest.raises(forkwood.InvalidArgumentError, match="at most 2097152 keys"):
+        next(client.view().dry_run_in_parts([range(FIRST, FIRST + 2**21 + 1)], read))

@@ -456,12 +456,12 @@ export class Client implements AsyncDisposable {
 
   /** Says that this client validates or reads. Its forks then go where validators gather. */
   expectNoBuilding(): void {
-    this.#cluster.saidItBuilds = false;
+    this.#cluster.expectBuilding(false);
   }
 
   /** Says that this client builds. Its forks then keep away from where validators gather. */
   expectBuilding(): void {
-    this.#cluster.saidItBuilds = true;
+    this.#cluster.expectBuilding(true);
   }
 
   /** Closes the forks that are still open, then the connections. */

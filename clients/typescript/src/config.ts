@@ -27,7 +27,7 @@ export interface ClientConfig {
   livenessMs?: number;
   /** For how long a call tries the servers again when none can take it. Default 5,000. */
   retryMs?: number;
-  /** For how long a fork waits for a server that is silent or out of reach. Default 6,000. */
+  /** For how long a fork waits for a server that is silent, out of reach or cut off. Default 6,000. */
   resumeMs?: number;
   /** Whether a view that has called `load` names its writes by their digests. Default true. */
   digests?: boolean;

@@ -5,21 +5,23 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import type { Elsewhere } from './channel.js';
 import { ForkwoodError } from './errors.js';
 import * as proto from './generated/forkwood.js';
+import { SERVER_TIMEOUT_MS } from './transport/cluster.js';
 import { kindOf } from './transport/failure.js';
 import type { Link } from './transport/link.js';
 
 /**
- * Gives the fork's loss, or nothing once the commit has its answer. Without `maxLagMs` the server
- * waits 5 s for a leader before it refuses, so a shorter break loses no fork.
+ * Gives the fork's loss, or nothing once the commit has its answer. A break that is shorter than
+ * `borneMs` loses nothing, and one that is as long as the server's own wait for a leader always does.
  */
 export async function untilCutOff(
   link: Link,
-  elsewhere: Elsewhere,
+  elsewhere: Pick<Elsewhere, 'tip'>,
   isWaiting: () => boolean,
-  maxLagMs?: number,
+  borneMs: number,
 ): Promise<ForkwoodError | undefined> {
+  const maxLagMs = borneMs < SERVER_TIMEOUT_MS ? Math.ceil(borneMs) : undefined;
   for (;;) {
-    await sleep(link.settings.livenessMs, undefined, { ref: false });
+    await sleep(link.settings.livenessMs / 3, undefined, { ref: false });
     if (!isWaiting()) return undefined;
     const why = await whyCutOff(link, elsewhere, maxLagMs).catch(() => undefined);
     if (why !== undefined && isWaiting()) {
@@ -31,7 +33,7 @@ export async function untilCutOff(
 
 async function whyCutOff(
   link: Link,
-  elsewhere: Elsewhere,
+  elsewhere: Pick<Elsewhere, 'tip'>,
   maxLagMs?: number,
 ): Promise<string | undefined> {
   const serves = async () => {

@@ -354,7 +354,9 @@ export class Pipeline implements Channel {
   }
 
   async #giveUpIfCutOff(commit: Commit): Promise<void> {
-    const loss = await untilCutOff(this.link, this.elsewhere, () => this.#unanswered[0] === commit);
+    const isWaiting = () => this.#unanswered[0] === commit;
+    const borneMs = Math.max(this.link.settings.resumeMs, this.link.settings.livenessMs);
+    const loss = await untilCutOff(this.link, this.elsewhere, isWaiting, borneMs);
     if (loss) this.#call?.cancel(loss);
   }
 

@@ -1,6 +1,7 @@
 // The calls about a proposal.
 
 import type { CommitContent } from './channel.js';
+import { untilCutOff } from './cut-off.js';
 import { Doubts } from './doubts.js';
 import { ForkwoodError, hasCode } from './errors.js';
 import * as proto from './generated/forkwood.js';
@@ -129,7 +130,9 @@ export class Proposals {
     sent: Sent<proto.Header>,
   ): Promise<proto.Header> {
     try {
-      return await onHolder(this.cluster, id, true, sent.call);
+      // Unless it is a secret, the others can commit it when this server cannot.
+      const call = this.isSecret(id) ? sent.call : this.#unlessCutOff(sent.call);
+      return await onHolder(this.cluster, id, true, call);
     } catch (error) {
       if (!(sent.mayHaveHappened && error instanceof ForkwoodError)) throw error;
       // These come from a server and not from the log, which may still get an earlier copy.
@@ -140,6 +143,23 @@ export class Proposals {
         throw hasCode(verdict, 'not_committed') ? error : verdict;
       });
     }
+  }
+
+  #unlessCutOff<T>(call: CallOn<T>): CallOn<T> {
+    const tip = (routing?: Routing) =>
+      this.cluster.onFirst((link, lagMs) => link.unary('Tip', [], proto.Header, lagMs), routing);
+    return (link, maxLagMs) =>
+      new Promise((resolve, reject) => {
+        let isWaiting = true;
+        void call(link, maxLagMs)
+          .then(resolve, reject)
+          .finally(() => {
+            isWaiting = false;
+          });
+        void untilCutOff(link, { tip }, () => isWaiting, link.settings.livenessMs).then(
+          (loss) => loss && reject(new ForkwoodError('outcome_unknown', loss.reason)),
+        );
+      });
   }
 }
 

@@ -6,6 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { ExecutorView, field } from '../src/index.js';
 import { LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
+import { Ledger } from './support/transfers.js';
 
 const PATIENT = { livenessMs: 10_000, retryMs: 30_000, resumeMs: 60_000 };
 const MAP = 'public_data';
@@ -125,4 +126,42 @@ test('a list that is named before the last seal is answered reaches the servers'
     return validator.fetches.keys === 1;
   });
   assert.deepEqual([await validator.get(MAP, slot(0)), validator.fetches.misses], [field(7), 0]);
+});
+
+test('a dry run in parts makes the same block, with no miss and hardly more keys', async () => {
+  const ledger = new Ledger('parts', 20_000);
+  await ledger.found(direct);
+  for (const count of [0, 1, 6000]) {
+    const transfers = ledger.draw(count);
+    await using whole = await ExecutorView.open(direct);
+    await ledger.run(whole, transfers);
+    await using view = await ExecutorView.open(direct);
+    const given = [];
+    for await (const part of view.dryRunInParts(transfers, ledger.execute)) {
+      for (const transfer of part) await ledger.execute(view, transfer);
+      given.push(...part);
+    }
+    assert.deepEqual([given, view.fetches.misses], [transfers, 0]);
+    assert.deepEqual(
+      [await view.roots(), view.keysRead()],
+      [await whole.roots(), whole.keysRead()],
+    );
+    assert.ok(view.fetches.keys <= 1.1 * whole.fetches.keys, `${view.fetches.keys} keys`);
+    assert.equal(view.fetches.roundTrips > whole.fetches.roundTrips, count > 1, 'it is cut up');
+  }
+});
+
+test('a seal between parts leaves no old value to the later ones', async () => {
+  const ledger = new Ledger('seals', 20_000);
+  await ledger.found(direct);
+  const transfers = ledger.draw(6000);
+  await using whole = await ExecutorView.open(direct);
+  await ledger.run(whole, transfers);
+  await using view = await ExecutorView.open(direct, { cachedKeys: 1 });
+  let seals = 0;
+  for await (const part of view.dryRunInParts(transfers, ledger.execute)) {
+    for (const transfer of part) await ledger.execute(view, transfer);
+    if (seals++ < 4) await view.seal();
+  }
+  assert.deepEqual(await view.roots(), await whole.roots());
 });

@@ -49,6 +49,35 @@ test("a replayable fork does not sit out its server's wait for a leader", async 
   assert.ok(performance.now() - startedMs < 5_500);
 });
 
+test('a plain fork sits out a break no longer than a silence', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '1');
+  await using peers = await Network.before(cluster);
+  const [first, second] = Object.values(peers.via);
+  await cluster.configure([1, 2], { dial: { 1: first, 2: second } });
+  await using client = await cluster.connect({ resumeMs: 900 });
+  const fork = await client.fork({ server: 2 });
+  peers.down = true;
+  peers.cut();
+  const startedMs = performance.now();
+  await assert.rejects(fork.commit(), { code: 'fork_not_found', message: /cut off/ });
+  assert.ok(performance.now() - startedMs < 4_900);
+});
+
+test('a published proposal is committed elsewhere when its server is cut off', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1', '--followers', '1');
+  await using peers = await Network.before(cluster);
+  const [first, second] = Object.values(peers.via);
+  await cluster.configure([1, 2], { dial: { 1: first, 2: second } });
+  await using client = await cluster.connect();
+  const { id } = await (await client.fork({ server: 2 })).seal();
+  await client.publishProposal(id);
+  peers.down = true;
+  peers.cut();
+  const startedMs = performance.now();
+  assert.deepEqual(await client.commitProposal(id), await client.tip());
+  assert.ok(performance.now() - startedMs < 4_900);
+});
+
 test('without a majority a call waits at one server only', async () => {
   await using cluster = await LocalCluster.start('--voters', '1', '--followers', '7');
   await using reader = await cluster.connect();

@@ -1,9 +1,12 @@
 // A client works on odd networks, and outlives changes to its cluster.
 
 import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
+import { once } from 'node:events';
 import http2 from 'node:http2';
 import { syncBuiltinESMExports } from 'node:module';
 import { after, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { field, loadConfig } from '../src/index.js';
 import { forkwood, LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
@@ -18,10 +21,75 @@ test('a slow upload is not taken for a dead connection', async () => {
   network.uplinkBytesPerMs = 110;
   network.cut();
   await using fork = await network.client.fork();
-  const before = network.connections;
+  const isKept = network.watchOpen();
   await fork.write({ notes: new Random('slow').fields(8000) });
-  assert.equal(network.connections, before);
+  assert.ok(isKept());
 });
+
+test('an upload keeps no fork on a server that greets no new connection', async () => {
+  await using three = await LocalCluster.start();
+  await using network = await Network.before(three, { retryMs: 30_000 });
+  await using fork = await network.client.fork({ replayable: true });
+  const home = fork.server;
+  for (const { id, address } of network.client.servers) {
+    if (id === home) network.isolated = address;
+    else network.cut(address);
+  }
+  network.loseRequests();
+  const [before, notes] = [network.connections, new Random('frozen').fields(9000)];
+  const written = fork.write({ notes });
+  // These are late whenever the client's own are. By its size, the upload explains 16.
+  let ticks = 0;
+  // One dial is the probe, and the next is to another server.
+  for (; network.connections < before + 2; ticks++) await sleep(125);
+  await written;
+  assert.ok(ticks < 16, `${ticks}`);
+  assert.notEqual(fork.server, home);
+});
+
+/** A relay whose kernel drops in silence whatever comes after 20 kB, on its first 3 uploads. */
+const LOSING_RELAY = `
+import socket, sys, threading
+IP_MINTTL, losses = 21, [3]
+def carry(source, sink, room):
+    while data := source.recv(4096):
+        sink.sendall(data)
+        if room > 0 >= room - len(data) and losses[0] > 0:
+            losses[0] -= 1
+            source.setsockopt(socket.IPPROTO_IP, IP_MINTTL, 255)
+        room -= len(data)
+listener = socket.create_server(("127.0.0.1", 0))
+listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+print(listener.getsockname()[1], flush=True)
+while True:
+    near, far = listener.accept()[0], socket.create_connection(sys.argv[1].split(":"))
+    for way in (near, far, 20000), (far, near, 0):
+        threading.Thread(target=carry, args=way).start()
+`;
+
+const ON_LINUX = { skip: process.platform !== 'linux' };
+
+// A known issue, since Node.js cannot ask a socket. Its fix gives each try up within a second.
+test(
+  'expected to fail: an upload whose packets are lost explains no silence',
+  ON_LINUX,
+  async () => {
+    const relay = spawn('python3', ['-c', LOSING_RELAY, address], { stdio: 'pipe' });
+    try {
+      const [port] = await once(relay.stdout, 'data');
+      await using client = await cluster.connect({
+        via: { [address]: `127.0.0.1:${Number(port)}` },
+      });
+      await using fork = await client.fork();
+      const startedMs = performance.now();
+      await fork.write({ notes: new Random('lost').fields(8000) });
+      // By its size, each try takes over 2 s.
+      assert.ok(performance.now() - startedMs > 3 * 2000);
+    } finally {
+      relay.kill();
+    }
+  },
+);
 
 test('forks that write at once over a slow uplink are all answered', async () => {
   await using network = await Network.before(cluster);

@@ -7,6 +7,7 @@ import { withDefaults } from '../src/config.js';
 import { type Client, loadConfig } from '../src/index.js';
 import { Cluster } from '../src/transport/cluster.js';
 import { LocalCluster, until } from './support/cluster.js';
+import { Network } from './support/proxy.js';
 
 async function serversOfForks(client: Client): Promise<number[]> {
   const forks = await Promise.all([1, 2, 3, 4].map(() => client.fork()));
@@ -111,4 +112,14 @@ test('a client leaves a favourite that has far more than its share', async () =>
   await Promise.all(crowd.map((other) => serverOfFork(other, favourite)));
   await until(async () => (await serverOfFork(client)) !== favourite);
   await Promise.all([client, ...crowd].map((each) => each.close()));
+});
+
+test('a validator dials its server ahead of its first fork', async () => {
+  await using cluster = await LocalCluster.start('--voters', '1');
+  await using network = await Network.before(cluster);
+  const before = network.connections;
+  network.client.expectNoBuilding();
+  await until(() => network.connections === before + 1);
+  await using _fork = await network.client.fork();
+  assert.equal(network.connections, before + 1);
 });

@@ -53,6 +53,7 @@ pub struct Client {
 
 pub(crate) struct Cluster {
     pub dialer: Arc<Dialer>,
+    pub runtime: tokio::runtime::Handle,
     pub protocol_revision: AtomicU32,
     /// The shortest that any server has described.
     lease_ms: AtomicU64,
@@ -91,6 +92,7 @@ impl Client {
         let list_life = if is_partial { SHORT_LIST_LIFE } else { SERVER_LIST_LIFE };
         let cluster = Cluster {
             dialer,
+            runtime: tokio::runtime::Handle::current(),
             protocol_revision: AtomicU32::default(),
             lease_ms: DEFAULT_LEASE_MS.into(),
             genesis: Genesis::from_shared_toml(
@@ -110,7 +112,11 @@ impl Client {
             proposals: <_>::default(),
         };
         distance::find_local(cluster.list(described)).await;
-        Ok(Self { cluster: Arc::new(cluster), only: None, asks_archives: true })
+        Ok(Self::of(Arc::new(cluster)))
+    }
+
+    pub(crate) fn of(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, only: None, asks_archives: true }
     }
 
     /// The cluster's trees, as a server described them when the client connected.

@@ -29,8 +29,8 @@ pub struct ClientConfig {
     pub liveness_ms: u64,
     /// For how long a call tries the servers again when none can take it. Default: 5,000.
     pub retry_ms: u64,
-    /// For how long a fork waits for a server that is silent or out of reach, before it is lost.
-    /// Default: 6,000.
+    /// For how long a fork waits for a server that is silent, out of reach or cut off, before it
+    /// is lost. Default: 6,000.
     // Left out of a file unless it is set, so that clients of release 0.1 can read the file.
     #[serde(skip_serializing_if = "is_default_resume")]
     pub resume_ms: u64,

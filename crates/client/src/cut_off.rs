@@ -6,7 +6,7 @@ use crate::{
     client::unary,
     connection::Failure,
     proto::{Empty, Header},
-    rules::{FailureKind, Penalty},
+    rules::Penalty,
     servers::{Link, Purpose},
     turns::{Turn, first_answer},
 };
@@ -14,23 +14,16 @@ use forkwood_trees::{Code, Error};
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
-/// How long a break a commit sits out.
-#[derive(Clone, Copy)]
-pub(crate) enum Break {
-    /// The 5 s that the server waits for a leader, so that a shorter break loses no fork.
-    Long,
-    /// What a call allows its first server. It is for a fork that can be rebuilt.
-    Brief,
-}
-
-/// Gives the fork's loss.
-pub(crate) async fn until_cut_off(client: &Client, link: &Arc<Link>, borne: Break) -> Error {
+/// Gives the fork's loss. A break that is shorter than `borne_ms` loses nothing, and one that is as
+/// long as the server's own wait for a leader always does.
+pub(crate) async fn until_cut_off(client: &Client, link: &Arc<Link>, borne_ms: u64) -> Error {
     let others = |_| client.links().into_iter().filter(|it| it.server != link.server).collect();
     let tip = |turn| unary::<Header>(turn, "Tip", &Empty {});
     let is_out = async || client.status_of(link.server.id).await.is_ok_and(|it| !it.serves());
     loop {
-        sleep(client.cluster.dialer.liveness()).await;
-        if let Some(refusal) = Box::pin(refusal_of_tip(client, link, borne)).await
+        sleep(client.cluster.dialer.liveness() / 3).await;
+        if let Err(Failure::Refused(refusal)) = Box::pin(tip(Turn::allowing(link, borne_ms))).await
+            && refusal.code == Code::Unavailable
             && Box::pin(is_out()).await
             && Box::pin(first_answer(others, Purpose::Call, Duration::ZERO, tip)).await.is_ok()
             // All may have been waiting for an election.
@@ -41,19 +34,4 @@ pub(crate) async fn until_cut_off(client: &Client, link: &Arc<Link>, borne: Brea
             return Code::ForkNotFound.because(why);
         }
     }
-}
-
-async fn refusal_of_tip(client: &Client, link: &Arc<Link>, borne: Break) -> Option<Error> {
-    let (kind, error) = match borne {
-        Break::Long => {
-            let failed = client.on(link.server.id).send::<Header>("Tip", &Empty {}).await.err()?;
-            (failed.kind, failed.error)
-        }
-        Break::Brief => {
-            let turn = Turn::after_detours(link, 0);
-            let failure: Failure = unary::<Header>(turn, "Tip", &Empty {}).await.err()?;
-            (failure.kind(), failure.into())
-        }
-    };
-    (kind == FailureKind::Refused(Code::Unavailable)).then_some(error)
 }

@@ -48,6 +48,7 @@ mod servers;
 mod timing;
 mod transit;
 mod turns;
+mod warm;
 mod withheld;
 mod witnesses;
 
@@ -55,7 +56,7 @@ pub use chain::TipSubscription;
 pub use client::Client;
 pub use config::ClientConfig;
 pub use events::Events;
-pub use executor::{ExecutorView, Fetches, KeyList, MAX_BLOCK_KEYS, ViewOptions};
+pub use executor::{ExecutorView, Fetches, KeyList, MAX_BLOCK_KEYS, Parts, ViewOptions};
 pub use fate::Fate;
 pub use fork::Fork;
 pub use forkwood_proto::{TlsFiles, in_file, proto, read_settings, wire};

@@ -75,10 +75,21 @@ impl Client {
         self.on_first_with(parent, Purpose::Fork, open).await
     }
 
+    /// Where a validator would go from `own`: the best other server, if that is as fit.
+    pub(crate) fn server_beside(&self, own: &Link) -> Option<Arc<Link>> {
+        let mut links = self.links();
+        links.retain(|link| link.server != own.server && !link.is_slow() && !own.is_own());
+        servers::rank(&mut links, Purpose::Fork);
+        links.into_iter().next().filter(|it| it.class(Purpose::Fork) <= own.class(Purpose::Fork))
+    }
+
     /// Says that this client validates or reads, whatever its writes look like. Its forks then go
-    /// to its favourite without dialling others in search of a core.
+    /// to its favourite without dialling others in search of a core, and from now on it keeps its
+    /// connections ready for them.
     pub fn expect_no_building(&self) {
-        *self.cluster.said_it_builds.lock() = Some(false);
+        if self.cluster.said_it_builds.lock().replace(false) != Some(false) {
+            self.keep_warm();
+        }
     }
 
     /// Says that this client's forks share no work with others, so each should have idle cores.
@@ -102,7 +113,7 @@ impl Client {
     }
 
     /// Measures in the background, so only later forks gain by it.
-    fn measure_distances(&self, purpose: Purpose) {
+    pub(crate) fn measure_distances(&self, purpose: Purpose) {
         let mut links = self.links();
         servers::rank(&mut links, purpose);
         let best = links.first().map(|link| link.tier());
@@ -167,7 +178,8 @@ impl Client {
         parent: Option<Parent>,
         too_busy_percent: Option<u64>,
     ) -> Result<Offer, Failure> {
-        let (client, turn, seat) = (self.clone(), turn.clone(), Seat::take(&turn.link));
+        let (client, seat) = (self.clone(), Seat::take(&turn.link));
+        let turn = turn.clone().validating(*self.cluster.said_it_builds.lock() == Some(false));
         // If the caller gives up, the fork is dropped as it opens, which closes it.
         run_to_end(async move { client.open(&turn, seat, parent, too_busy_percent).await }).await
     }

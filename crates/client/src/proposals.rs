@@ -4,6 +4,7 @@ use crate::{
     Client, Fork,
     client::unary,
     connection::Failure,
+    cut_off::until_cut_off,
     homes::Start,
     remembered::CommitCall,
     servers::Purpose,
@@ -172,14 +173,25 @@ impl Client {
             commit: Some(proto::Commit::new(attempt.0, metadata, &roots)),
             squash,
         };
-        let failed =
-            match self.send_home_first::<proto::Header>(id, "CommitProposal", &request).await {
-                Ok(block) => {
-                    self.cluster.proposals.forget_secret(id);
-                    return block.try_into();
+        // Unless it is a secret, the others can commit it when this server cannot.
+        let may_leave = !self.cluster.proposals.is_secret(id);
+        let commit = async |turn: Turn| {
+            let (link, borne_ms) = (turn.link.clone(), self.cluster.dialer.config.liveness_ms);
+            tokio::select! {
+                biased;
+                block = unary::<proto::Header>(turn, "CommitProposal", &request) => block,
+                why = until_cut_off(self, &link, borne_ms), if may_leave => {
+                    Err(Failure::Refused(Code::OutcomeUnknown.because(why.message)))
                 }
-                Err(failed) => failed.or_happened(was_sent),
-            };
+            }
+        };
+        let failed = match self.on_holder(id, Start::AtHome, Purpose::Call, commit).await {
+            Ok(block) => {
+                self.cluster.proposals.forget_secret(id);
+                return block.try_into();
+            }
+            Err(failed) => failed.or_happened(was_sent),
+        };
         // These come from a server and not from the log, which may still get an earlier copy.
         let is_from_server =
             matches!(failed.error.code, Code::ForkNotFound | Code::InvalidArgument);

@@ -144,7 +144,7 @@ impl Link {
 
     /// What slows a server on this machine slows this client too, wherever its fork is. So it is
     /// kept for as long as it is of any use.
-    fn is_own(&self) -> bool {
+    pub fn is_own(&self) -> bool {
         self.is_local() && self.slow_by() < USELESS_SLOW_BY
     }
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 pub struct RequestTimes {
     /// How many requests the sums cover.
     pub requests: u64,
-    /// From encoding each request until its response was taken from there. What
-    /// `server.total_ns` leaves of it is the network, both kernels, TLS and HTTP/2. That holds for
-    /// requests that are sent one at a time.
+    /// From encoding each request, or from the fork's last response if that is later, until its own
+    /// was taken from there. What `server.total_ns` leaves of it is the network, both kernels, TLS
+    /// and HTTP/2.
     pub round_trips: Duration,
     /// The time that the servers say they took, and on what.
     pub server: Timing,

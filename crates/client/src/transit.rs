@@ -30,6 +30,11 @@ pub(crate) struct UsualTransit {
 }
 
 impl UsualTransit {
+    /// Whether it has had a run, but too few to judge by, and a quicker server could matter.
+    pub fn calls_for_a_comparison(&self) -> bool {
+        self.sluggish_from.is_none() && self.runs.front().is_some_and(|run| *run > 2 * LEAST_EXCESS)
+    }
+
     fn add(&mut self, run: Duration) {
         self.runs.truncate(KEPT_RUNS - 1);
         self.runs.push_front(run);
@@ -65,8 +70,10 @@ impl Transits {
         if self.all.count - self.run_start.count == RUN_REQUESTS
             && let Some(run) = self.mean_since(self.run_start)
         {
-            let is_sluggish = usual.sluggish_from.is_some_and(|from| run >= from);
-            (self.run_start, self.sluggish_at) = (self.all, is_sluggish.then_some(now));
+            self.run_start = self.all;
+            if let Some(from) = usual.sluggish_from {
+                self.sluggish_at = (run >= from).then_some(now);
+            }
             usual.add(run);
         }
     }
@@ -81,11 +88,9 @@ impl Transits {
 
     /// Says whether this server has been sluggish since `mark` beside another, whose mean transit
     /// was `other`. If not, it is judged afresh.
-    pub fn compare(&mut self, mark: Mark, other: Duration) -> bool {
+    pub fn compare(&mut self, mark: Mark, other: Duration, now: Instant) -> bool {
         let is_worse = self.mean_since(mark).is_some_and(|own| own >= sluggish_beside(other));
-        if !is_worse {
-            (self.run_start, self.sluggish_at) = (self.all, None);
-        }
+        (self.run_start, self.sluggish_at) = (self.all, is_worse.then_some(now));
         is_worse
     }
 

@@ -29,22 +29,31 @@ pub(crate) struct Turn {
     max_lag_ms: Option<u64>,
     /// The timeout for dialling, in multiples of the client's liveness.
     dial_timeout_factor: u32,
+    /// Whether the call says that it builds nothing.
+    validates: bool,
 }
 
 impl Turn {
     pub fn patient(link: &Arc<Link>) -> Self {
-        Self { link: link.clone(), max_lag_ms: None, dial_timeout_factor: 1 }
+        Self { link: link.clone(), max_lag_ms: None, dial_timeout_factor: 1, validates: false }
     }
 
     /// Each detour allows more lag, so that an election does not use them all up at once.
     pub fn after_detours(link: &Arc<Link>, detours: u64) -> Self {
         let ms = link.dialer.config.liveness_ms.saturating_mul(detours + 1);
-        let max_lag_ms = (detours < MOST_DETOURS && ms < SERVER_TIMEOUT_MS).then_some(ms);
-        Self { max_lag_ms, ..Self::patient(link) }
+        if detours < MOST_DETOURS { Self::allowing(link, ms) } else { Self::patient(link) }
+    }
+
+    pub fn allowing(link: &Arc<Link>, lag_ms: u64) -> Self {
+        Self { max_lag_ms: (lag_ms < SERVER_TIMEOUT_MS).then_some(lag_ms), ..Self::patient(link) }
     }
 
     pub fn at_any_lag(self) -> Self {
         Self { max_lag_ms: None, ..self }
+    }
+
+    pub fn validating(self, validates: bool) -> Self {
+        Self { validates, ..self }
     }
 
     pub fn may_be_sent_on(&self) -> bool {
@@ -52,7 +61,8 @@ impl Turn {
     }
 
     pub async fn connection(&self) -> Result<Connection, Failure> {
-        Ok(self.link.connection(self.dial_timeout_factor).await?.with_max_lag(self.max_lag_ms))
+        let connection = self.link.connection(self.dial_timeout_factor).await?;
+        Ok(connection.with_max_lag(self.max_lag_ms).validating(self.validates))
     }
 
     /// Penalises the server as the rules say, and gives the kind of failure that they know it as.

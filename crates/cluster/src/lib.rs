@@ -2,6 +2,8 @@
 
 mod authority;
 mod dealing;
+mod fitting;
+mod gathering;
 pub mod layout;
 pub mod local;
 mod mirror;
@@ -9,4 +11,6 @@ mod seeding;
 
 pub use authority::{Authority, DEFAULT_DAYS};
 pub use dealing::Dealing;
+pub use fitting::Machine;
+pub use gathering::{Gatherer, gather};
 pub use seeding::Seeding;

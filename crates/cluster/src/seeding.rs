@@ -1,18 +1,21 @@
 //! Makes each founder's share of block 0.
 
-use forkwood_control::{FirstHolders, Map};
+use crate::Gatherer;
+use forkwood_control::{FirstHolders, Map, leaf_bytes};
 use forkwood_server::{Member, Role};
 use forkwood_store::load::{LeafSource, Seeded, load, load_top};
 use forkwood_store::{EXTENTS, Holder, Options, Store};
-use forkwood_trees::{BlockNumber, ExtentId, Genesis, Result};
+use forkwood_trees::{BlockNumber, Code, ExtentId, Genesis, Result};
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub struct Seeding<'a> {
     genesis: &'a Genesis,
     history_blocks: u64,
     source: Seeded,
     map: Map,
+    gatherer: Option<Gatherer<'a>>,
 }
 
 /// What a founder begins with. Those with equal shares may have copies of the same files.
@@ -30,9 +33,33 @@ impl<'a> Seeding<'a> {
         source: Seeded,
         first: &FirstHolders,
     ) -> Result<Self> {
-        let sizes = Vec::from_iter(genesis.iter().map(|(tree, _)| source.size(tree)));
-        let map = first.map(genesis, BlockNumber(0), &sizes)?;
-        Ok(Self { genesis, history_blocks, source, map })
+        let map = first.map(genesis, BlockNumber(0), &source.sizes())?;
+        Ok(Self { genesis, history_blocks, source, map, gatherer: None })
+    }
+
+    /// Has a holder hash only its own extents, and get the rest from there.
+    pub fn with(self, gatherer: Option<Gatherer<'a>>) -> Self {
+        Self { gatherer, ..self }
+    }
+
+    /// Refuses at once a share that would fill the disk of `dir` part of the way through.
+    pub fn check_room(&self, share: &Share, dir: &Path, options: &Options) -> Result<()> {
+        let bytes = |&extent: &ExtentId| {
+            let (span, size) = (self.map.level.span(extent), self.source.size(extent.tree));
+            let leaves = span.end.min(size).saturating_sub(span.start);
+            leaves * leaf_bytes(self.genesis.trees[extent.tree.at()].kind)
+        };
+        let needed: u64 = share.extents.iter().flatten().map(bytes).sum();
+        let free = options.disk.free_bytes(dir)?;
+        (needed <= free).then_some(()).ok_or_else(|| {
+            Code::Storage.because(format!(
+                "this holder's extents take {} MB, and {} has {} MB free. `forkwood init` with \
+                 --holder-disk and --holder-memory deals each holder only what fits",
+                needed.div_ceil(1_000_000),
+                dir.display(),
+                free / 1_000_000
+            ))
+        })
     }
 
     pub fn share_of(&self, &Member { id, role, .. }: &Member) -> Share {
@@ -53,7 +80,14 @@ impl<'a> Seeding<'a> {
             let dir = dir.join(EXTENTS);
             options.disk.remove_all(&dir)?;
             let (extents, options) = ((map.level, extents), Options::default());
-            Holder::seed(&dir, genesis, extents, source, &options, progress).map(drop)
+            let Some(gatherer) = self.gatherer else {
+                return Holder::seed(&dir, genesis, extents, source, &options, progress).map(drop);
+            };
+            let loaded = AtomicU64::new(0);
+            let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
+            let exchange = |own: &_| gatherer.summits(own);
+            Holder::seed_among_others(&dir, genesis, extents, source, &options, &advance, exchange)
+                .map(drop)
         };
         if !share.has_chain {
             return seed_extents();

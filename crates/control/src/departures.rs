@@ -91,7 +91,16 @@ impl Situation<'_> {
                 Vec::from_iter(after.keys())
             ));
         }
-        self.check_all_can_be_read(holder)
+        self.check_all_can_be_read(holder)?;
+        // A holder that a restored cluster has yet to assign anything strands nothing, but may be needed.
+        if self.map.is_unassigned() && !unplaceable(Situation { map: &map, ..self }).is_empty() {
+            return self.refuse(format!(
+                "without server {holder} there is no room for {} copies of the restored extents; \
+                 start it with its disk, or another holder in zone {zone:?}",
+                map.settings.copies
+            ));
+        }
+        Ok(())
     }
 
     /// Refuses to let any server go while an extent has no copy that can be read. The map does not

@@ -27,11 +27,18 @@ pub struct Health {
     pub retiring: BTreeMap<ServerId, usize>,
     /// How many of those have nowhere to go, or no copy to be fetched from, if any.
     pub stranded: BTreeMap<ServerId, usize>,
+    /// How long the holders' room lasts at the last hour's growth, if there was any.
+    pub hours_of_room: Option<u32>,
     /// What needs an operator.
     pub warnings: Vec<Warning>,
 }
 
 impl Health {
+    /// [`Health::hours_of_room`] in days.
+    pub fn days_of_room(&self) -> Option<f64> {
+        self.hours_of_room.map(|hours| f64::from(hours) / 24.0)
+    }
+
     /// The room that the warnings ask for.
     pub fn lacking_bytes(&self) -> u64 {
         let lacking = |warning: &Warning| match *warning {
@@ -194,6 +201,7 @@ impl Situation<'_> {
         }
         let mut health =
             Health { width: self.width(), stranded: self.stranded(), ..Health::default() };
+        health.hours_of_room = self.hours_of_room();
         self.sum_up_extents(&mut health);
         let wanted = self.wanted_extents();
         let sizes = || wanted.iter().map(|extent| self.extent_bytes(extent.tree));

@@ -1,5 +1,6 @@
 //! What each server tells the leader once a second, and the leader's table of it.
 
+use crate::growth::Growth;
 use crate::map::{Site, Version};
 use crate::migration::{Migration, Share};
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
@@ -76,6 +77,11 @@ impl Capacity {
         level.leaves() * 137 / 10
     }
 
+    /// The quarters of a holder's memory that are for its extents.
+    pub fn memory_quarters(only_holds: bool) -> u64 {
+        if only_holds { 3 } else { 2 }
+    }
+
     /// The disk on which extents of this size fit.
     pub fn disk_for(extent_bytes: u64) -> u64 {
         extent_bytes / Self::PACKED_PERCENT * 100
@@ -133,6 +139,7 @@ pub struct Heartbeats {
     last: BTreeMap<ServerId, (u64, Heartbeat)>,
     /// When each server last reported as a holder. One with both roles may give that one up.
     held_ms: BTreeMap<ServerId, u64>,
+    growth: Growth,
 }
 
 impl Heartbeats {
@@ -147,6 +154,15 @@ impl Heartbeats {
     /// Call it once a period with the period's length, however late the call is.
     pub fn tick(&mut self, period_ms: u64) {
         self.now_ms += period_ms;
+    }
+
+    /// Call it after each tick with the trees' sizes at the tip.
+    pub fn note_sizes(&mut self, sizes: Vec<u64>) {
+        self.growth.note(self.now_ms, sizes);
+    }
+
+    pub(crate) fn leaves_an_hour(&self, sizes: &[u64]) -> Option<Vec<f64>> {
+        self.growth.leaves_an_hour(self.now_ms, sizes)
     }
 
     /// Takes a heartbeat that has just come.

@@ -24,6 +24,7 @@ mod migration;
 mod map;
 
 mod entry;
+mod growth;
 mod heartbeat;
 mod situation;
 
@@ -31,6 +32,7 @@ mod lasting;
 mod old_parts;
 mod orders;
 mod plan;
+mod room;
 
 mod custody;
 mod departures;

@@ -3,9 +3,9 @@
 use crate::heartbeat::Have;
 use crate::map::{Floor, Holder, Stage, Version};
 use crate::situation::Situation;
-use forkwood_trees::{ExtentId, ServerId};
+use forkwood_trees::{ExtentId, ServerId, TreeId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One holder's share of the map. Its size does not grow with the cluster.
 ///
@@ -38,10 +38,24 @@ impl Orders {
     /// What a holder with these extents should be fetching: the one with the fewest donors, and
     /// among equals one that it has begun.
     pub fn next_fetch(&self, extents: &BTreeMap<ExtentId, Have>) -> Option<&Fetch> {
-        let have = |fetch: &Fetch| extents.get(&fetch.extent).copied();
-        let stays = |have: Have| have == Have::Foreign || have.is_usable(self.floor.drop_to);
-        let lacked = self.fetch.iter().filter(|fetch| !have(fetch).is_some_and(stays));
-        lacked.min_by_key(|it| (it.donors.len(), !matches!(have(it), Some(Have::Partial { .. }))))
+        let is_begun = |it: &Fetch| matches!(extents.get(&it.extent), Some(Have::Partial { .. }));
+        self.lacked(extents).into_iter().min_by_key(|it| (it.donors.len(), !is_begun(it)))
+    }
+
+    /// The trees of which it has yet to fetch an extent that is no less urgent than one with so many
+    /// `donors`. That one may wait to be indexed with them.
+    pub fn coming_trees(
+        &self,
+        extents: &BTreeMap<ExtentId, Have>,
+        donors: usize,
+    ) -> BTreeSet<TreeId> {
+        let urgent = self.lacked(extents).into_iter().filter(|it| it.donors.len() <= donors);
+        urgent.map(|it| it.extent.tree).collect()
+    }
+
+    fn lacked(&self, extents: &BTreeMap<ExtentId, Have>) -> Vec<&Fetch> {
+        let stays = |&have: &Have| have == Have::Foreign || have.is_usable(self.floor.drop_to);
+        self.fetch.iter().filter(|it| !extents.get(&it.extent).is_some_and(stays)).collect()
     }
 }
 

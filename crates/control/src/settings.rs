@@ -27,6 +27,8 @@ impl Default for Settings {
 }
 
 impl Settings {
+    pub(crate) const MOST_WIDTH: u16 = 4096;
+
     /// Each key with its value, as a [`Setting`] parses from them.
     pub fn pairs(self) -> [(&'static str, u64); 3] {
         let Self { copies, width, dead_after_ms } = self;
@@ -93,7 +95,7 @@ impl Setting {
         const WEEK_MS: u64 = 7 * 24 * 3_600_000;
         match key.trim() {
             key @ "copies" => number(key, value, 1..=64).map(Self::Copies),
-            key @ "width" => number(key, value, 1..=4096).map(Self::Width),
+            key @ "width" => number(key, value, 1..=Settings::MOST_WIDTH).map(Self::Width),
             key @ "dead_after_ms" => number(key, value, 1000..=WEEK_MS).map(Self::DeadAfterMs),
             key => match key.parse::<Limit>() {
                 Ok(limit) if value.trim() == "default" => Ok(Self::Limit(limit, None)),

@@ -268,18 +268,28 @@ mod tests {
             let page = tokio::time::timeout(Duration::from_secs(60), arrival.wait()).await;
             page.unwrap().as_ref().map(|page| page.0[0])
         };
-        let taking = tokio::spawn(take_own_reads());
-        tokio::task::yield_now().await;
-        for page in [0, 1] {
-            let arrival = read(page);
-            std::thread::sleep(Duration::from_millis(200));
-            assert!(arrival.get().is_none(), "another thread took the result");
-            assert_eq!(first_byte(arrival).await, Some(page as u8 + 1));
+        let attempt = async || {
+            let taking = tokio::spawn(take_own_reads());
+            tokio::task::yield_now().await;
+            let mut bytes = Vec::new();
+            for page in [0, 1] {
+                let arrival = read(page);
+                std::thread::sleep(Duration::from_millis(200));
+                assert!(!matches!(arrival.get(), Some(Some(_))), "another thread took the result");
+                bytes.push(first_byte(arrival).await);
+            }
+            let left = read(0);
+            taking.abort();
+            assert!(taking.await.unwrap_err().is_cancelled() && !has_own_queue());
+            bytes.extend([first_byte(left).await, first_byte(read(1)).await]);
+            Option::<Vec<u8>>::from_iter(bytes)
+        };
+        // A disk whose queue is full refuses a read.
+        for _ in 0..100 {
+            if let Some(bytes) = attempt().await {
+                return assert_eq!(bytes, [1, 2, 1, 2]);
+            }
         }
-        let left = read(0);
-        taking.abort();
-        assert_eq!(first_byte(left).await, Some(1));
-        assert!(!has_own_queue());
-        assert_eq!(first_byte(read(1)).await, Some(2));
+        panic!("some read is always refused");
     }
 }

@@ -21,6 +21,15 @@ fn write_cold(file: &File, bytes: &[u8], offset: usize) {
     file.drop_cached_pages();
 }
 
+fn start_of(page: usize) -> Range<usize> {
+    page * PAGE_BYTES..page * PAGE_BYTES + 9
+}
+
+/// A new mapping asks the kernel anew.
+fn is_cached(file: &File, page: usize) -> bool {
+    Prefetch::new().want_if_warm(&file.map().unwrap(), start_of(page))
+}
+
 fn wanting(file: &File, ranges: &[Range<usize>]) -> Gather {
     let (mut gather, map) = (Gather::default(), file.map_growing(None).unwrap());
     ranges.iter().for_each(|range| gather.want_mapped(file, &map, range.clone()));
@@ -33,6 +42,14 @@ async fn assert_reads(file: &File, content: &[u8], ranges: &[Range<usize>]) {
     assert_eq!(gather.get(file, 0..4), None);
     for range in ranges.iter().rev() {
         assert_eq!(gather.get(file, range.clone()), content.get(range.clone()), "{range:?}");
+    }
+}
+
+/// A disk whose queue is full refuses a direct read, which then goes through the page cache.
+async fn once_no_read_is_refused(holds: impl AsyncFn() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never held");
     }
 }
 
@@ -60,11 +77,18 @@ async fn cached_and_cold_ranges_are_read_in_any_mixture() {
 
 #[tokio::test]
 async fn a_page_that_was_read_directly_is_kept_until_it_is_written() {
+    once_no_read_is_refused(keeps_a_page_until_it_is_written).await;
+}
+
+async fn keeps_a_page_until_it_is_written() -> bool {
     let disk = Disk::default();
     let is_direct = disk.bypass_page_cache(8 << 20);
     let (_dir, file, mut content) = cold_file(&disk, 8 * PAGE_BYTES);
     let ranges = [100..200, 2 * PAGE_BYTES - 50..2 * PAGE_BYTES + 50];
     assert_reads(&file, &content, &ranges).await;
+    if is_direct && (0..3).any(|page| is_cached(&file, page)) {
+        return false;
+    }
 
     content[2 * PAGE_BYTES..][..10].fill(0xff);
     write_cold(&file, &[0xff; 10], 2 * PAGE_BYTES);
@@ -78,27 +102,29 @@ async fn a_page_that_was_read_directly_is_kept_until_it_is_written() {
     disk.bypass_page_cache(0);
     content[100..110].fill(0xff);
     assert_reads(&file, &content, &ranges).await;
+    true
 }
 
 #[tokio::test]
 async fn one_batch_of_direct_reads_in_32_reaches_the_page_cache() {
+    once_no_read_is_refused(caches_only_the_last_of_32_batches).await;
+}
+
+async fn caches_only_the_last_of_32_batches() -> bool {
     let disk = Disk::default();
     if !disk.bypass_page_cache(8 << 20) {
-        return;
+        return true;
     }
     let (_dir, file, content) = cold_file(&disk, 40 * PAGE_BYTES);
-    let start_of = |page| page * PAGE_BYTES..page * PAGE_BYTES + 9;
     for page in 1..=32 {
         assert_reads(&file, &content, &[start_of(page)]).await;
     }
-    // A new mapping asks the kernel anew.
-    let is_cached = |page| Prefetch::new().want_if_warm(&file.map().unwrap(), start_of(page));
     let began = Instant::now();
-    while !is_cached(32) {
+    while !is_cached(&file, 32) {
         assert!(began.elapsed() < Duration::from_secs(60), "the page cache learns nothing");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    assert!(!(1..32).any(is_cached));
+    !(1..32).any(|page| is_cached(&file, page))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -1,15 +1,18 @@
 //! Turning a hashed view into the body of a layer, without hashing anything.
 
 use crate::block::{Block, Groups};
+use crate::digests::Digests;
 use crate::drafts::Draft;
 use crate::trail::{Change, Cursor, Overlay};
 use crate::view::View;
 use forkwood_sched as sched;
 use forkwood_state::layer::digest::LayerDigest;
+use forkwood_state::layer::frame::{Frame, Part, Records};
+use forkwood_state::layer::levels;
 use forkwood_state::layer::write::{TreeBody, TreePlan};
-use forkwood_state::layer::{frame::Frame, levels};
 use forkwood_state::record::{encode_group, group_bytes, group_leaves, group_level};
 use forkwood_trees::{Error, Field, Leaf, Result, TreeKind, TreeState};
+use futures::channel::mpsc;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use std::convert::Infallible;
@@ -45,16 +48,26 @@ impl View {
         let block = &self.block;
         let body = async |(cursor, state): (&Cursor, &TreeState)| {
             let old = block.read_groups(cursor.tree, cursor.touched_groups(block).await).await?;
-            Ok::<_, Error>(TreeChange::new(block, cursor, *state, old).await.body().await)
+            Ok::<_, Error>(TreeChange::new(block, cursor, *state, old).await.body(None).await)
         };
         let bodies = try_join_all(self.cursors.iter().zip(states).map(body)).await;
         Ok(Draft::new(bodies?).await)
     }
 }
 
+/// Takes a tree's records to its staged file while the rest of it is being made.
+#[derive(Clone)]
+pub(crate) struct Written(pub mpsc::UnboundedSender<Records>);
+
+impl Written {
+    pub fn add(&self, part: &Part) {
+        let _it_may_not_be_staged = self.0.unbounded_send(part.records.clone());
+    }
+}
+
 /// What a hashed cursor has changed in its tree, from which any part of the layer can be made.
 pub(crate) struct TreeChange {
-    pub kind: TreeKind,
+    kind: TreeKind,
     old_size: u64,
     size: u64,
     /// `None` if nothing has changed.
@@ -86,7 +99,7 @@ impl TreeChange {
             let differs = |it: &&Change| {
                 it.index >= old_size
                     || kind != TreeKind::IndexedMap
-                    || old_leaf(&old, kind, it.index) != it.leaf
+                    || old.leaf(kind, it.index) != it.leaf
             };
             let groups = changes.iter().filter(differs).map(|it| it.index >> group_level(kind));
             let frame = Frame::new(kind, old_size, state, groups.dedup().collect());
@@ -105,22 +118,15 @@ impl TreeChange {
         self.frame.plan(self.key_count())
     }
 
-    /// The block's leaves that it changes, as they were.
-    pub fn old_leaves(&self) -> impl Iterator<Item = (u64, Leaf)> {
-        let indices = self.changes.iter().map(|it| it.index).take_while(|&it| it < self.old_size);
-        indices.map(|index| (index, old_leaf(&self.old, self.kind, index)))
-    }
-
-    /// The portable records of the frame's groups in `span`, and for each a bit for every leaf that
-    /// was written.
-    pub fn groups(&self, span: Range<usize>) -> (Vec<u8>, Vec<u16>) {
+    /// The portable records of the frame's groups in `span`.
+    fn groups(&self, span: Range<usize>) -> Vec<u8> {
         let (kind, positions) = (self.kind, &self.frame.positions()[span]);
         let (level, width) = (group_level(kind), group_leaves(kind));
         let mut records = vec![0; positions.len() * group_bytes(kind)];
         let (mut leaves, mut hashes) = (vec![Leaf::EMPTY; width], vec![Field::ZERO; width]);
         let first = self.changes.partition_point(|it| it.index >> level < positions[0]);
         let mut changes = self.changes[first..].iter().zip(&self.hashes[first..]).peekable();
-        let fill = |(&position, record): (&u64, &mut [u8])| {
+        for (&position, record) in positions.iter().zip(records.chunks_mut(group_bytes(kind))) {
             if position << level < self.old_size {
                 let old = self.old.get(position, width).expect("touched groups were read");
                 leaves.copy_from_slice(old.0);
@@ -129,47 +135,76 @@ impl TreeChange {
                 leaves.fill(Leaf::EMPTY);
                 hashes.fill(Field::ZERO);
             }
-            let mut written = 0;
             while let Some((change, hash)) = changes.next_if(|it| it.0.index >> level <= position) {
                 if change.index >> level == position {
                     let place = change.index as usize % width;
                     (leaves[place], hashes[place]) = (change.leaf, *hash);
-                    written |= 1 << place;
                 }
             }
             encode_group(kind, position, &leaves, &hashes, record);
-            written
-        };
-        let written =
-            positions.iter().zip(records.chunks_mut(group_bytes(kind))).map(fill).collect();
-        (records, written)
+        }
+        records
     }
 
-    /// The hashes of [`Frame::nodes_of`] these groups.
-    pub fn nodes(&self, span: Range<usize>) -> impl Iterator<Item = Field> {
+    fn part(&self, span: Range<usize>, written: Option<&Written>) -> Part {
         let rows = levels(self.kind, self.frame.positions()[span.clone()].to_vec(), self.size);
         let rows = self.hashed.as_ref().expect("a cursor with changes is hashed").rows(&rows);
-        // A row's first node may be above an earlier group too.
-        let own = |(row, own): (Vec<Field>, &[u64])| {
-            let shared = row.len() - own.len();
-            row.into_iter().skip(shared)
-        };
-        rows.into_iter().zip(self.frame.nodes_of(span)).flat_map(own)
+        let part = self.frame.part(span.clone(), self.groups(span), rows.into_iter().flatten());
+        written.inspect(|written| written.add(&part));
+        part
     }
 
     /// The tree's part of the layer.
-    pub async fn body(self: Arc<Self>) -> TreeBody {
+    pub async fn body(self: Arc<Self>, written: Option<Written>) -> TreeBody {
         let make = |span: Range<usize>| {
-            let change = self.clone();
-            async move {
-                let (groups, nodes) = (change.groups(span.clone()).0, change.nodes(span.clone()));
-                Ok::<_, Infallible>(change.frame.part(span, groups, nodes))
-            }
+            let (change, written) = (self.clone(), written.clone());
+            async move { Ok::<_, Infallible>(change.part(span, written.as_ref())) }
         };
         let Ok(parts) =
             sched::in_parallel(self.frame.spans(GROUPS_PER_JOB).map(make).collect()).await;
+        self.join(parts).await
+    }
+
+    /// [`TreeChange::body`], and what a check of each claim must find if that is right. The claims
+    /// start at these indices, and lead to `state`.
+    pub async fn body_of_claims(
+        self: Arc<Self>,
+        starts: Vec<u64>,
+        state: TreeState,
+        written: Option<Written>,
+    ) -> (TreeBody, Vec<Digests>) {
+        let make = |(start, end): (u64, u64)| {
+            let (it, written) = (self.clone(), written.clone());
+            async move {
+                let level = group_level(it.kind);
+                let place = |index| it.changes.partition_point(|change| change.index < index);
+                let leaves =
+                    it.changes[place(start)..place(end)].iter().map(|it| (it.index, it.leaf));
+                let old = leaves.clone().take_while(|(index, _)| *index < it.old_size);
+                let old =
+                    Digests::of_old(old.map(|(index, _)| (index, it.old.leaf(it.kind, index))));
+                let place =
+                    |index: u64| it.frame.positions().partition_point(|&at| at < index >> level);
+                let span = Some(place(start)..place(end)).filter(|span| !span.is_empty());
+                let part = span.map(|span| it.part(span, written.as_ref()));
+                let records = part.as_ref().map_or(0, |part| part.digest);
+                Ok::<_, Infallible>((
+                    part,
+                    Digests { old, new: Digests::of_new(leaves, state), records },
+                ))
+            }
+        };
+        // Together they cover the tree, whatever the claims say.
+        let ends = starts.iter().copied().skip(1).chain([u64::MAX]).take(starts.len());
+        let spans = [0].into_iter().chain(ends).tuple_windows();
+        let Ok(made) = sched::in_parallel(spans.map(make).collect()).await;
+        let (parts, digests): (Vec<_>, _) = made.into_iter().unzip();
+        (self.join(parts.into_iter().flatten().collect()).await, digests)
+    }
+
+    async fn join(self: Arc<Self>, parts: Vec<Part>) -> TreeBody {
         sched::run_by_cost(self.changes.len(), move || {
-            let mut body = self.frame.join(parts);
+            let mut body = self.frame.join(parts).expect("the parts have all the groups");
             if self.kind == TreeKind::IndexedMap {
                 let width = group_leaves(self.kind);
                 for &position in self.frame.positions() {
@@ -184,10 +219,4 @@ impl TreeChange {
         })
         .await
     }
-}
-
-fn old_leaf(old: &Groups, kind: TreeKind, index: u64) -> Leaf {
-    let width = group_leaves(kind);
-    let (leaves, _) = old.get(index / width as u64, width).expect("touched groups were read");
-    leaves[index as usize % width]
 }

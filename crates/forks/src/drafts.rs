@@ -85,6 +85,10 @@ pub struct Drafting {
 }
 
 impl Drafting {
+    pub(crate) fn is_of_a_peer(&self) -> bool {
+        self.is_origin_silent.is_some()
+    }
+
     /// The layer, unless its making fails or its origin falls silent. The making goes on then, for
     /// the forks that may still follow it.
     pub(crate) async fn wait(&self) -> Option<Arc<Draft>> {

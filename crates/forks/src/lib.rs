@@ -19,6 +19,7 @@ pub mod witness;
 
 // Turning a view into a block's layer, and sharing that before its commit.
 mod adopt;
+mod digests;
 mod proof;
 pub mod proposal;
 pub mod publish;

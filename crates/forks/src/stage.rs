@@ -2,19 +2,20 @@
 //! only renames the file and swaps the window's index. The block's number is a guess, and a wrong
 //! one only wastes the file.
 
-use crate::adopt::TreeChange;
+use crate::adopt::{TreeChange, Written};
 use crate::block::Block;
 use crate::drafts::{Draft, Drafts, Staged};
 use crate::view::View;
 use crate::weight::Weight;
 use bytes::Bytes;
 use forkwood_sched as sched;
-use forkwood_state::layer::files::StagedFile;
+use forkwood_state::layer::frame::Records;
 use forkwood_state::layer::links::{self, ParentTree};
 use forkwood_state::layer::write::{TreeBody, TreePlan};
 use forkwood_trees::{BlockNumber, Code, Result, TreeId, TreeState};
-use futures::future::{ready, try_join_all};
-use futures::{FutureExt, TryFutureExt};
+use futures::channel::mpsc;
+use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -22,44 +23,61 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 /// A commit does without the file rather than wait for a disk that hangs.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The parts that have come meanwhile are written together, up to about 30 MB.
+const PARTS_PER_WRITE: usize = 32;
+
+/// One tree on its way to a staged file.
+struct Coming {
+    plan: TreePlan,
+    records: mpsc::UnboundedReceiver<Records>,
+    body: oneshot::Receiver<TreeBody>,
+}
 
 impl View {
     /// Stages `draft`, which leads from this view's block, if that block is the tip.
     pub async fn stage(&self, draft: &Draft) {
-        let trees = draft.bodies.iter().map(|body| (body.plan(), ready(Some(body.clone()))));
-        if let Some(staged) = self.stage_if_tip(trees.collect()).await {
+        let whole = |body: &TreeBody| {
+            let ((written, records), (has_made, made)) = (mpsc::unbounded(), oneshot::channel());
+            drop((written.unbounded_send(body.records()), has_made.send(body.clone())));
+            Coming { plan: body.plan(), records, body: made }
+        };
+        if let Some(staged) = self.stage_if_tip(draft.bodies.iter().map(whole).collect()).await {
             *draft.staged.lock() = Some(staged);
         }
     }
 
     /// The draft of `changes`, one for each tree, which is staged.
     pub(crate) async fn stage_changes(&self, changes: Vec<Arc<TreeChange>>) -> Draft {
-        let trees = changes.into_iter().map(|it| (it.plan(), it.body().map(Ok::<_, Infallible>)));
-        let Ok(draft) = self.stage_as_made(trees.collect()).await;
+        let plans = changes.iter().map(|change| change.plan()).collect();
+        let make = |tree: TreeId, written| {
+            changes[tree.at()].clone().body(Some(written)).map(Ok::<_, Infallible>)
+        };
+        let Ok(draft) = self.stage_as_made(plans, make).await;
         draft
     }
 
-    /// The draft of the bodies that `trees` make. It is linked meanwhile, and each tree is written
-    /// and indexed as soon as it is made.
-    pub(crate) async fn stage_as_made<E>(
+    /// The draft of the bodies that `make` gives, which must add each of their parts to [`Written`].
+    /// It is linked meanwhile, and each tree is indexed as soon as it is whole.
+    pub(crate) async fn stage_as_made<E, Making: Future<Output = Result<TreeBody, E>>>(
         &self,
-        trees: Vec<(TreePlan, impl Future<Output = Result<TreeBody, E>>)>,
+        plans: Vec<TreePlan>,
+        mut make: impl FnMut(TreeId, Written) -> Making,
     ) -> Result<Draft, E> {
         let (mut making, mut coming) = (Vec::new(), Vec::new());
-        for (plan, body) in trees {
-            let (has_made, made) = oneshot::channel();
-            making.push(body.inspect_ok(|body| drop(has_made.send(body.clone()))));
-            coming.push((plan, made.map(Result::ok)));
+        for (tree, plan) in self.block.forest.trees().zip(plans) {
+            let ((written, records), (has_made, made)) = (mpsc::unbounded(), oneshot::channel());
+            making.push(make(tree, Written(written.clone())).inspect_ok(move |body| {
+                written.close_channel();
+                drop(has_made.send(body.clone()));
+            }));
+            coming.push(Coming { plan, records, body: made });
         }
         let drafting = async { Ok(Draft::new(try_join_all(making).await?).await) };
         let (draft, staged) = futures::try_join!(drafting, self.stage_if_tip(coming).map(Ok))?;
         Ok(Draft { staged: staged.into(), ..draft })
     }
 
-    async fn stage_if_tip(
-        &self,
-        trees: Vec<(TreePlan, impl Future<Output = Option<TreeBody>>)>,
-    ) -> Option<Staged> {
+    async fn stage_if_tip(&self, trees: Vec<Coming>) -> Option<Staged> {
         let number = self.next_number_if_tip()?;
         let place = self.block.forest.drafts.place_to_stage()?;
         // The commit will meet the same error, or do without the file.
@@ -68,13 +86,14 @@ impl View {
     }
 }
 
-async fn stage<Coming: Future<Output = Option<TreeBody>>>(
+async fn stage(
     parent: &Arc<Block>,
     number: BlockNumber,
-    trees: Vec<(TreePlan, Coming)>,
+    trees: Vec<Coming>,
     place: Arc<OwnedSemaphorePermit>,
 ) -> Result<Staged> {
-    let (plans, bodies): (Vec<_>, Vec<_>) = trees.into_iter().unzip();
+    let (plans, bodies): (Vec<_>, Vec<_>) =
+        trees.into_iter().map(|it| (it.plan, (it.records, it.body))).unzip();
     let (forest, bytes) = (&parent.forest, plans.iter().map(TreePlan::disk_bytes).sum());
     if !forest.drafts.can_spare(bytes) {
         return Err(Code::Storage.because("the disk has no room to spare"));
@@ -89,22 +108,24 @@ async fn stage<Coming: Future<Output = Option<TreeBody>>>(
     };
     let (files, numbers) = (forest.layer_files.clone(), (number, parent.header.number));
     let file = Arc::new(disk.write(move || files.stage(numbers, &plans, &links, place)).await?);
-    let write_tree = |(tree, body): (TreeId, Coming)| {
-        let (forest, file) = (forest.clone(), file.clone());
-        async move {
-            let body =
-                Arc::new(body.await.ok_or_else(|| Code::Unavailable.because("it was not made"))?);
-            let layer = file.layer().clone();
-            let write = |part: fn(&StagedFile, TreeId, &TreeBody) -> Result<()>| {
-                let (file, body) = (file.clone(), body.clone());
-                disk.write(move || part(&file, tree, &body))
-            };
-            write(StagedFile::write_keys).await?;
-            let index = sched::run_by_cost(layer.key_count(tree), move || {
-                forest.window_keys(tree).prepare(&layer)
-            });
-            futures::try_join!(write(StagedFile::write_records), index).map(|((), keys)| keys)
-        }
+    let write_tree = async |(tree, (records, body)): (TreeId, (_, oneshot::Receiver<TreeBody>))| {
+        let writing = async {
+            let mut batches = StreamExt::ready_chunks(records, PARTS_PER_WRITE);
+            while let Some(batch) = batches.next().await {
+                let (file, batch): (_, Vec<Records>) = (file.clone(), batch);
+                disk.write(move || batch.iter().try_for_each(|it| file.write_records(tree, it)))
+                    .await?;
+            }
+            Ok(())
+        };
+        let indexing = async {
+            let body = body.await.map_err(|_| Code::Unavailable.because("it was not made"))?;
+            let (forest, layer, file) = (forest.clone(), file.layer().clone(), file.clone());
+            disk.write(move || file.write_lists(tree, &body)).await?;
+            let keys = layer.key_count(tree);
+            sched::run_by_cost(keys, move || forest.window_keys(tree).prepare(&layer)).await
+        };
+        futures::try_join!(writing, indexing).map(|((), keys)| keys)
     };
     let keys = try_join_all(forest.trees().zip(bodies).map(write_tree)).await?;
     Ok(Staged { file: Arc::into_inner(file).expect("its writes have ended"), keys })

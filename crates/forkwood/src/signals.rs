@@ -1,8 +1,9 @@
 //! Ctrl-C, SIGTERM and SIGHUP.
 
+use crate::logging;
 use anyhow::{Result, bail};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -12,6 +13,9 @@ const ECHO: Duration = Duration::from_secs(1);
 
 /// True once a stop was requested. It has a receiver while a command wants to clean up first.
 static STOP: LazyLock<watch::Sender<bool>> = LazyLock::new(watch::Sender::default);
+
+/// How long the process may outlive a request to stop, and its last words after that.
+static TIME_LIMIT: OnceLock<(Duration, String)> = OnceLock::new();
 
 /// Process 1, as in a container, gets only the signals that it handles.
 pub fn handle_if_process_one() -> Result<()> {
@@ -23,6 +27,11 @@ pub fn stop_request() -> Result<impl Future<Output = ()> + use<>> {
     let mut stop = STOP.subscribe();
     handle_stop_signals()?;
     Ok(async move { _ = stop.wait_for(|is_requested| *is_requested).await })
+}
+
+/// Has the process fail with `error` if it outlives a signal by `limit`, whatever it waits for.
+pub fn limit_stop(limit: Duration, error: impl std::fmt::Display) {
+    TIME_LIMIT.get_or_init(|| (limit, format!("error: {error}\n")));
 }
 
 /// Turns a signal into an error, so that the caller's temporary files and servers are dropped.
@@ -50,7 +59,7 @@ fn handle_stop_signals() -> Result<()> {
     if IS_STARTED.swap(true, Relaxed) {
         return Ok(());
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // It may not be dropped within the caller's.
     let runtime = &*Box::leak(Box::new(runtime));
     let _for_the_signals = runtime.enter();
@@ -67,7 +76,10 @@ fn handle_stop_signals() -> Result<()> {
                 None => STOP.send(true).is_err(),
                 Some(first) => Instant::now() >= first + ECHO,
             };
-            first.get_or_insert_with(Instant::now);
+            first.get_or_insert_with(|| {
+                tokio::spawn(fail_when_overdue());
+                Instant::now()
+            });
             if ends_now {
                 // The status that a shell shows for a process that the signal killed.
                 std::process::exit(128 + kind.as_raw_value());
@@ -76,4 +88,11 @@ fn handle_stop_signals() -> Result<()> {
     };
     std::thread::Builder::new().name("signals".into()).spawn(|| runtime.block_on(listen))?;
     Ok(())
+}
+
+async fn fail_when_overdue() {
+    let Some((limit, last_words)) = TIME_LIMIT.get() else { return };
+    tokio::time::sleep(*limit).await;
+    logging::finish(last_words);
+    std::process::exit(1);
 }

@@ -35,8 +35,33 @@ pub fn consequence(overview: &ClusterOverview, blocks: u64) -> String {
     )
 }
 
+/// Each counter of blocks that are left, with what runs out and its cure.
+const BUDGETS: [(&str, &str); 2] = [
+    (
+        "blocks_left_for_keys",
+        "the memory for the window's keys, and larger blocks are refused. Add memory, raise \
+         `window_budget_bytes`",
+    ),
+    ("blocks_left_for_disk", "the disk, and blocks are refused. Add disk"),
+];
+
+/// What is wrong with the window's length, or soon will be.
+pub fn warnings(overview: &ClusterOverview) -> impl Iterator<Item = String> {
+    let filling = BUDGETS.into_iter().filter_map(|(name, what)| {
+        let statuses = overview.servers.iter().flat_map(|it| &it.status);
+        let all = Vec::from_iter(statuses.filter_map(|it| Some((*it.counters.get(name)?, it.id))));
+        let (blocks, id) = all.iter().min()?;
+        Some(format!(
+            "{} server(s) lack room for a window of blocks like the newest. After {blocks} more, \
+             server {id} has filled {what}, or shorten the window with `forkwood admin history`",
+            all.len()
+        ))
+    });
+    filling.chain(too_short(overview))
+}
+
 /// If the window makes blocks final before the chain's own finality does.
-pub fn warning(overview: &ClusterOverview) -> Option<String> {
+fn too_short(overview: &ClusterOverview) -> Option<String> {
     let status = newest(overview)?;
     let (lag, history) = (counter(status, "finality_lag_blocks"), status.history_blocks);
     (lag >= history.max(1)).then(|| {

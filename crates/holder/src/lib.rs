@@ -47,7 +47,7 @@ use forkwood_state::base::{Floor, HeldParts};
 use forkwood_state::directory::DirectoryLock;
 use forkwood_state::options::Options;
 use forkwood_transfer::peers::{Link, Peers, with_link};
-use forkwood_trees::{Code, ExtentId, ExtentLevel, Genesis, Result, ServerId};
+use forkwood_trees::{Code, ExtentId, ExtentLevel, Genesis, Result, ServerId, TreeId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -84,6 +84,8 @@ struct Inner {
     /// The fork server that last gave a sound answer, and is asked first.
     last_server: Mutex<Option<ServerId>>,
     twins: Mutex<Vec<ServerId>>,
+    /// See [`Holder::expect_more_of`].
+    coming: Mutex<BTreeSet<TreeId>>,
     slice_bytes: AtomicU64,
     piece_bytes: AtomicU64,
     slices_refused: AtomicU64,
@@ -126,6 +128,8 @@ pub struct HolderStats {
     pub scrubs: u64,
     /// Merges of two levels of a key index.
     pub key_merges: u64,
+    /// The entries of the indexes that it has built or widened.
+    pub keys_indexed: u64,
     /// Keys that it has searched an index for.
     pub keys_searched: u64,
     /// Those of them for which a filter showed that the index has nothing.
@@ -193,6 +197,14 @@ impl Holder {
         self.with_link(move |inner, link| inner.take(link, extent, floor, donors)).await
     }
 
+    /// Names the trees of which it is about to take further extents, and returns whether that is
+    /// news. Indexing an extent rewrites its tree's whole index, so one of these trees' stays
+    /// [`Condition::Joining`] until as many leaves have come as are indexed, or no more are expected.
+    pub fn expect_more_of(&self, trees: BTreeSet<TreeId>) -> bool {
+        let mut coming = self.inner.coming.lock();
+        std::mem::replace(&mut *coming, trees) != *coming
+    }
+
     /// Ceases at once to report an extent as served, and after any fold deletes all that is here of
     /// it. It fails while a [`Holder::take`] of that extent runs.
     pub async fn release(&self, extent: ExtentId) -> Result<()> {
@@ -214,6 +226,7 @@ impl Holder {
             has_suspects: !here.damage.lock().is_empty(),
             scrubs: inner.scrubs.load(Relaxed),
             key_merges: here.key_merges.load(Relaxed),
+            keys_indexed: here.keys_indexed.load(Relaxed),
             keys_searched: here.keys_searched.load(Relaxed),
             keys_filtered: here.keys_filtered.load(Relaxed),
             leaves_suggested: here.leaves_suggested.load(Relaxed),

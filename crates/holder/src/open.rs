@@ -63,6 +63,7 @@ impl Inner {
             link: Default::default(),
             last_server: Default::default(),
             twins: Default::default(),
+            coming: Default::default(),
             slice_bytes: Default::default(),
             piece_bytes: Default::default(),
             slices_refused: Default::default(),

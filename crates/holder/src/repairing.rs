@@ -188,6 +188,7 @@ impl Inner {
     pub(crate) fn repair_indexes(&self) -> Result<()> {
         let (here, no_layers) = (&self.here, LayerTable::default());
         let suspected = std::mem::take(&mut here.damage.lock().keys);
+        let coming = self.coming.lock().clone();
         let repair = |tree| {
             let repaired = here.repair_keys(tree, &no_layers);
             let is_new = repaired.inspect_err(|_| here.damage.lock().keys.extend([tree]))?;
@@ -198,7 +199,7 @@ impl Inner {
             .into_iter()
             .map(repair)
             .fold(Ok(()), Result::and)
-            .and_then(|()| here.index_all_parts(&no_layers))
+            .and_then(|()| here.index_arrivals(&no_layers, &coming))
     }
 
     pub(crate) fn keep_repairing(&self, open: &AtomicBool) {

@@ -7,13 +7,13 @@ use forkwood_state::base::ages::Salt;
 use forkwood_state::base::layout::Layout;
 use forkwood_state::base::manifest::{Manifest, StateDigest};
 use forkwood_state::base::{Cut, PartId};
-use forkwood_state::load::{LeafSource, TreeLoader, subtree::hash_top};
+use forkwood_state::load::{ExtentRoots, LeafSource, StripeRoots, Summit, TreeLoader};
 use forkwood_state::options::Options;
 use forkwood_transfer::copy::PartCopy;
 use forkwood_transfer::slice::Crown;
 use forkwood_trees::{BlockNumber, Code, ExtentId, ExtentLevel, Genesis, Result};
 use forkwood_trees::{TreeHasher, TreeState};
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -70,39 +70,58 @@ impl Holder {
         options: &Options,
         progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Vec<TreeState>> {
-        extents.iter().try_for_each(|extent| genesis.tree(extent.tree).map(drop))?;
-        let (cut, block, loaded) = (Cut::Extents(level), BlockNumber(0), AtomicU64::new(0));
+        let loaded = AtomicU64::new(0);
         let advance = |leaves| progress(loaded.fetch_add(leaves, Relaxed) + leaves);
+        let sizes = Vec::from_iter(genesis.iter().map(|(tree, _)| source.size(tree)));
+        Self::seed_among_others(dir, genesis, (level, extents), source, options, &advance, |own| {
+            Ok(StripeRoots::beside((level, own), genesis, source, &advance)?.summits(&sizes, level))
+        })
+    }
+
+    /// [`Holder::seed`] that hashes only its own stripes. `exchange` takes their roots, and gives
+    /// what is above them. `advance` is told the leaves of each stripe.
+    pub fn seed_among_others(
+        dir: &Path,
+        genesis: &Genesis,
+        (level, extents): (ExtentLevel, &BTreeSet<ExtentId>),
+        source: &dyn LeafSource,
+        options: &Options,
+        advance: &(dyn Fn(u64) + Sync),
+        exchange: impl FnOnce(&ExtentRoots) -> Result<Vec<Summit>>,
+    ) -> Result<Vec<TreeState>> {
+        extents.iter().try_for_each(|extent| genesis.tree(extent.tree).map(drop))?;
+        let (cut, block) = (Cut::Extents(level), BlockNumber(0));
         make(dir, genesis, level, options, |files, salt| {
             let (disk, home) = (&files.disk, |extent| files.path(extent, Place::Home));
             extents.iter().try_for_each(|&extent| disk.create_dir(&home(extent)))?;
-            let (mut states, mut crowns) = (Vec::new(), Crowns::default());
+            let mut hashed = ExtentRoots::new();
             for (tree, spec) in genesis.iter() {
-                let (layout, hasher) =
-                    (Layout { tree, kind: spec.kind, cut }, TreeHasher::new(spec));
+                let layout = Layout { tree, kind: spec.kind, cut };
                 let own = extents.iter().copied().filter(|extent| extent.tree == tree);
                 let parts = Vec::from_iter(own.clone().map(PartId::from));
+                let stripes = |&part: &PartId| layout.stripes_in(part, source.size(tree));
                 let loader = TreeLoader::new(disk, dir, spec, layout, salt, &parts, source)?;
-                let (roots, mut top) = (loader.run(&advance)?, HashMap::new());
-                let note = |at, hash| _ = top.insert(at, hash);
-                let state = hash_top(&hasher, source.size(tree), roots.clone(), note);
-                for extent in own {
-                    let stripes = layout.stripes_in(extent.into(), state.size);
-                    let roots = stripes.map(|stripe| roots[stripe as usize]).collect();
-                    let path = Crown::siblings(extent, level, state.size);
-                    let path =
-                        path.map(|at| top.get(&at).copied().unwrap_or(hasher.zero(at.level)));
-                    let crown = Crown::proved(
-                        (extent, level),
-                        (block, state),
-                        roots,
-                        path.collect(),
-                        &hasher,
-                    );
-                    crowns.0.push((salt, crown.expect("the root was hashed from the same nodes")));
+                let roots = loader.run_on(parts.iter().flat_map(stripes).collect(), advance)?;
+                let mut roots = roots.into_iter();
+                for (extent, part) in own.zip(&parts) {
+                    hashed.insert(extent, roots.by_ref().take(stripes(part).count()).collect());
                 }
-                states.push(state);
             }
+            let summits = exchange(&hashed)?;
+            let crowned = |(extent, roots): (ExtentId, _)| {
+                let hasher = TreeHasher::new(genesis.tree(extent.tree)?);
+                let crown = summits.get(extent.tree.at()).and_then(|Summit { state, nodes }| {
+                    let node =
+                        |at| nodes.get(&at).copied().unwrap_or_else(|| hasher.zero(at.level));
+                    let path = Crown::siblings(extent, level, state.size).map(node).collect();
+                    Crown::proved((extent, level), (block, *state), roots, path, &hasher)
+                });
+                let why =
+                    || format!("this server has hashed {extent} to another root than the others");
+                Ok((salt, crown.ok_or_else(|| Code::Corrupt.because(why()))?))
+            };
+            let crowns = Crowns(hashed.into_iter().map(crowned).collect::<Result<_>>()?);
+            let states = Vec::from_iter(summits.iter().map(|it| it.state));
             let state = Some(StateDigest::of(states.iter().copied()));
             for &extent in extents {
                 let sizes = states.iter().map(|state| state.size).collect();

@@ -64,6 +64,7 @@ fn messages_and_stamps() {
             committed: 3,
             in_touch: true,
             leader: None,
+            publications: vec![None],
         }),
         position.stamp(),
     ];

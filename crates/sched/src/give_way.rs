@@ -1,6 +1,7 @@
 //! Holds back the store's own threads, which share the disk with forks, while forks are at work.
 
 use crate::work::Work;
+use crate::work::company::Party;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ pub fn pages_at_once() -> usize {
 
 /// Has a holder's message count as a short request, though it runs in no [`crate::Share`].
 pub fn note_message(now: Instant) {
-    crate::work::note_short_request(crate::since_epoch_ns(now));
+    crate::work::note_short_request(Party::OTHERS, crate::since_epoch_ns(now));
 }
 
 /// Whether a short request or a holder's message has run within the last second or so.

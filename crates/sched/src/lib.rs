@@ -63,9 +63,18 @@ fn since_epoch_ns(time: Instant) -> u64 {
     time.saturating_duration_since(*EPOCH).as_nanos() as u64
 }
 
-/// The cores that optional work may take just now: those that run no short request, if the machine
-/// has that many idle. Cores on background work count as idle, since that gives way.
+/// The cores that a request's optional work may take just now: those that run no short request, if
+/// the machine has that many idle or has lately had room, or if its fork is alone on this server.
+/// Cores on background work count as idle, since that gives way.
 pub fn idle_cores() -> usize {
+    match machine::has_had_room() || Work::is_current_alone() {
+        true => cores().saturating_sub(Work::running()),
+        false => cores_idle_now(),
+    }
+}
+
+/// [`idle_cores`] for background work, which would fill any room, and so must give way at once.
+fn cores_idle_now() -> usize {
     cores().saturating_sub(Work::running()).min(machine::idle_cores())
 }
 

@@ -26,7 +26,15 @@ impl Background<()> {
 impl<T: Clone + Send + 'static> Background<T> {
     /// Without a `share` the job counts as the commit path's.
     pub fn start(share: Option<Share>, job: impl Job<T>) -> Self {
-        let work = Work::new(share, true);
+        Self::of(Work::new(share, true), job)
+    }
+
+    /// For a job that only saves the current client later work. No request queues behind it.
+    pub fn start_optional(job: impl Job<T>) -> Self {
+        Self::of(Work::optional(Share::current()), job)
+    }
+
+    fn of(work: Arc<Work>, job: impl Job<T>) -> Self {
         Self { outcome: bulk::spawn(work.clone(), job).shared(), work }
     }
 

@@ -23,6 +23,7 @@ mod running;
 
 pub use forkwood_replica::{Member, Role, authority_name, newest_voters};
 pub use running::serve::{found, found_with, serve};
+pub use running::stopping::unfinished_stop;
 pub use settings::authority::{cluster_in_uri, cluster_uri};
 pub use settings::config::{HolderSettings, Limits, Post, ServerConfig};
 pub use settings::config_upgrade::{PARTS_PER_HOLDER, upgrade_config};

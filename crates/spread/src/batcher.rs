@@ -8,6 +8,7 @@
 
 use super::beat::Beat;
 use super::connection::RoundSize;
+use super::convoy::Convoy;
 use super::lateness::Lateness;
 use super::line::{Exchange, Line};
 use super::message;
@@ -28,6 +29,7 @@ use std::time::{Duration, Instant};
 const LARGE_ROUND_QUERIES: usize = 256;
 const LANES: [RoundSize; 2] = [RoundSize::Small, RoundSize::Large];
 /// A message takes no further round once it has this many queries: for small and for large rounds.
+/// On a wide copy the second is multiplied.
 const MESSAGE_QUERIES: [usize; 2] = [1024, 512];
 /// The messages in flight to one holder, likewise.
 const MESSAGES_IN_FLIGHT: [usize; 2] = [4, 8];
@@ -48,13 +50,20 @@ pub(super) struct Wire {
     exchange: Exchange,
     chain: Arc<RwLock<Chain>>,
     beat: Mutex<Beat<(Arc<Batcher>, Queued)>>,
+    convoy: Mutex<Convoy<(Arc<Batcher>, Queued)>>,
     /// For small messages, and for large ones.
     lateness: [Mutex<Lateness>; 2],
 }
 
 impl Wire {
     pub fn new(exchange: Exchange, chain: Arc<RwLock<Chain>>) -> Self {
-        Self { exchange, chain, beat: Mutex::default(), lateness: <_>::default() }
+        Self {
+            exchange,
+            chain,
+            beat: Mutex::default(),
+            convoy: Mutex::default(),
+            lateness: <_>::default(),
+        }
     }
 
     /// Whether rounds are so few that more messages would delay none of them.
@@ -73,6 +82,11 @@ impl Wire {
     ) {
         let queued = |(to, errand): (&Arc<Batcher>, _)| (to.clone(), (round.clone(), errand, now));
         let errands = errands.into_iter().map(queued);
+        if !has_been_out && round.widening > 1 {
+            let mut convoy = self.convoy.lock();
+            convoy.add(errands, round.queries.len(), round.widening * MESSAGE_QUERIES[1], now);
+            return self.send_convoy(convoy, now);
+        }
         if has_been_out || is_large(round) {
             return self.hand_over(lane_of(round), errands.collect());
         }
@@ -106,6 +120,26 @@ impl Wire {
             tokio::time::sleep_until(due_at.into()).await;
             self.send_due(self.beat.lock(), Instant::now());
         }
+    }
+
+    fn send_convoy(
+        self: &Arc<Self>,
+        mut convoy: MutexGuard<Convoy<(Arc<Batcher>, Queued)>>,
+        now: Instant,
+    ) {
+        let due = convoy.take_due(now);
+        if let Some(due_at) = convoy.due_at().filter(|_| !convoy.is_timed) {
+            convoy.is_timed = true;
+            let wire = self.clone();
+            self.exchange.link.runtime.spawn(async move {
+                tokio::time::sleep_until(due_at.into()).await;
+                let mut convoy = wire.convoy.lock();
+                convoy.is_timed = false;
+                wire.send_convoy(convoy, Instant::now());
+            });
+        }
+        drop(convoy);
+        self.hand_over(1, due);
     }
 
     fn hand_over(self: &Arc<Self>, lane: usize, errands: Vec<(Arc<Batcher>, Queued)>) {
@@ -243,7 +277,7 @@ impl Queue {
         }
         let mut queries = 0;
         let fits = |(round, errand, _): &Queued| {
-            let had_room = queries < MESSAGE_QUERIES[lane];
+            let had_room = queries < round.widening * MESSAGE_QUERIES[lane];
             queries += round.count(errand.trees);
             had_room
         };

@@ -14,6 +14,7 @@ mod message;
 // Rounds: whom they ask, when they leave, and what their replies settle.
 mod batcher;
 mod beat;
+mod convoy;
 mod laggards;
 mod lateness;
 mod pace;
@@ -21,6 +22,7 @@ mod read;
 mod reader;
 mod round;
 mod routes;
+mod short_keys;
 mod turns;
 
 pub use line::Network;

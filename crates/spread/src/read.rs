@@ -12,7 +12,7 @@ use forkwood_sched::{self as sched, Phase};
 use forkwood_state::base::fetched::Answers;
 use forkwood_state::base::parts::PartSet;
 use forkwood_state::base::query::Query;
-use forkwood_state::base::{Base, Effort};
+use forkwood_state::base::{Base, Effort, Holders};
 use forkwood_trees::{Result, ServerId};
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -54,6 +54,7 @@ impl Reader {
         queries: &[Query],
         effort: Effort,
         early: Option<UnboundedSender<Answers>>,
+        may_shorten: bool,
     ) -> Result<Answers> {
         let deadline = Instant::now() + READ_TIMEOUT;
         let (mut failure, mut stranded) = (None, None);
@@ -61,13 +62,30 @@ impl Reader {
             let routes = self.routes.load_full();
             let round =
                 Round::new(queries, base.layouts.clone(), routes.cut, &base.manifest(), effort);
+            let round = match self.widening() {
+                widening @ 2.. if is_large(&round) => {
+                    let short = self.short_keys.choose(round.trees().filter(|_| may_shorten));
+                    round.widened(widening, short)
+                }
+                _ => round,
+            };
             let round = Arc::new(round.reporting_to(early.clone()));
             let _closing = CloseOnDrop(&round);
             self.rounds.fetch_add(1, Relaxed);
             let timed = sched::enter(Phase::Holders);
             self.run(&routes, &round, effort, deadline).await?;
-            let (answers, [to_leave, at_holder]) = round.finish();
+            let (mut answers, [to_leave, at_holder]) = round.finish();
             timed.end_round(to_leave, at_holder);
+            let unproved = round.unproved();
+            if !unproved.is_empty() {
+                let again = Vec::from_iter(unproved.iter().map(|&place| queries[place]));
+                let has_failed = |tree: &_| again.iter().any(|query| query.tree == *tree);
+                round.trees().filter(has_failed).for_each(|it| self.short_keys.note_failure(it));
+                answers.join(
+                    Box::pin(self.settle(base, &again, effort, None, false)).await?,
+                    &unproved,
+                );
+            }
             if effort == Effort::Prefetch || answers.settled.iter().all(|&settled| settled) {
                 return Ok(answers);
             }

@@ -3,6 +3,7 @@
 use super::batcher::{Batcher, Wire};
 use super::line::{Exchange, Network};
 use super::routes::{Holder, Routes};
+use super::short_keys::ShortKeys;
 use arc_swap::ArcSwap;
 use forkwood_state::base::parts::PartSet;
 use forkwood_state::base::{Base, Cut, Effort, Holders, PartId, fetched::Answers, query::Query};
@@ -14,9 +15,14 @@ use forkwood_trees::{Code, ExtentId, ExtentLevel, Result, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, HashMap};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use tokio::sync::mpsc::UnboundedSender;
+
+/// The sizes of rounds and messages were chosen for a copy of this many holders.
+const USUAL_WIDTH: usize = 13;
+/// Bounds a message, and its reply if one holder has all the answers.
+const MOST_WIDENING: usize = 16;
 
 /// One holder, and the extents that it serves.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +41,9 @@ pub struct Reader {
     pub rounds: AtomicU64,
     /// The reads under way that have run out of holders to turn to.
     pub stranded_reads: AtomicUsize,
+    /// How many holders the best copy has.
+    width: AtomicUsize,
+    pub(super) short_keys: ShortKeys,
     wire: OnceLock<Arc<Wire>>,
 }
 
@@ -42,11 +51,13 @@ impl Default for Reader {
     /// It knows of no holder yet.
     fn default() -> Self {
         let cut = Cut::Extents(ExtentLevel::MAX);
-        let (rounds, stranded_reads, wire) = Default::default();
+        let (rounds, stranded_reads, width, short_keys, wire) = Default::default();
         Self {
             routes: ArcSwap::from_pointee(Routes { cut, holders: Vec::new() }),
             rounds,
             stranded_reads,
+            width,
+            short_keys,
             wire,
         }
     }
@@ -87,7 +98,14 @@ impl Reader {
                 is_silent,
             )
         };
-        let holders = holders.map(holder).filter(|it| !it.parts.is_empty()).collect();
+        let holders = Vec::from_iter(holders.map(holder).filter(|it| !it.parts.is_empty()));
+        let mut covered = PartSet::default();
+        let adds_a_part = |it: &&Holder| {
+            let is_new = !it.parts.is_subset(&covered);
+            covered = covered.union(&it.parts);
+            is_new
+        };
+        self.width.store(holders.iter().filter(adds_a_part).count(), Relaxed);
         self.routes.store(Arc::new(Routes { cut, holders }));
     }
 
@@ -140,7 +158,11 @@ impl Holders for Reader {
         effort: Effort,
         early: Option<UnboundedSender<Answers>>,
     ) -> BoxFuture<'a, Result<Answers>> {
-        Box::pin(self.settle(base, queries, effort, early))
+        Box::pin(self.settle(base, queries, effort, early, true))
+    }
+
+    fn widening(&self) -> usize {
+        (self.width.load(Relaxed) / USUAL_WIDTH).clamp(1, MOST_WIDENING)
     }
 
     fn are_heard(&self, base: &Base) -> bool {

@@ -4,13 +4,14 @@
 //! it, and otherwise, like a value of an append-only tree, once every part of its tree has been
 //! searched.
 
-use crate::message::put_queries;
+use crate::message::{is_low, put_queries};
 use forkwood_state::base::fetched::{Answers, Found};
 use forkwood_state::base::layout::Layout;
 use forkwood_state::base::parts::PartSet;
-use forkwood_state::base::query::{Query, Reply, Wanted};
+use forkwood_state::base::query::{Hit, Query, Reply, Wanted};
 use forkwood_state::base::{Cut, Effort, Folding, manifest::Manifest};
-use forkwood_trees::{BlockNumber, Code, Error, Result, ServerId, TreeId};
+use forkwood_state::record::{Group, group_bytes, group_level};
+use forkwood_trees::{BlockNumber, Code, Error, Field, Result, ServerId, TreeId, TreeKind};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -29,6 +30,10 @@ pub(super) struct Round {
     asked_at: Vec<usize>,
     lists: SmallVec<[List; 4]>,
     encoded: Vec<u8>,
+    /// See [`Holders::widening`](forkwood_state::base::Holders::widening).
+    pub widening: usize,
+    /// The trees whose searches for low leaves have [short keys](super::short_keys).
+    short: Trees,
     cut: Cut,
     layouts: Arc<[Layout]>,
     /// The asker has every layer after `folded`, and all its views descend from `started`.
@@ -54,16 +59,21 @@ struct List {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Trees(u16);
 
-const MAX_TREES: usize = u16::BITS as usize;
+pub(super) const MAX_TREES: usize = u16::BITS as usize;
 
 impl Trees {
     pub fn of(parts: &PartSet) -> Self {
-        let trees = (0..MAX_TREES as u8).filter(|&tree| parts.has_tree(TreeId(tree)));
-        Self(trees.map(|tree| 1 << tree).sum())
+        (0..MAX_TREES as u8).map(TreeId).filter(|&tree| parts.has_tree(tree)).collect()
     }
 
-    fn contains(self, tree: TreeId) -> bool {
+    pub fn contains(self, tree: TreeId) -> bool {
         tree.at() < MAX_TREES && self.0 >> tree.0 & 1 == 1
+    }
+}
+
+impl FromIterator<TreeId> for Trees {
+    fn from_iter<I: IntoIterator<Item = TreeId>>(trees: I) -> Self {
+        Self(trees.into_iter().fold(0, |all, tree| all | 1 << tree.0))
     }
 }
 
@@ -138,7 +148,7 @@ impl Round {
         let mut encoded = Vec::with_capacity(size_of_val(asked));
         for list in queries.chunk_by(|a, b| a.tree == b.tree) {
             let start = encoded.len();
-            put_queries(list, &mut encoded);
+            put_queries(list, false, &mut encoded);
             lists.push(List {
                 tree: list[0].tree,
                 places: end..end + list.len(),
@@ -175,6 +185,8 @@ impl Round {
             asked_at,
             lists,
             encoded,
+            widening: 1,
+            short: Trees::default(),
             cut,
             layouts,
             own: own.folding,
@@ -189,6 +201,39 @@ impl Round {
     /// A round that insists may be made again, so only a prefetch reports early.
     pub fn reporting_to(self, early: Option<UnboundedSender<Answers>>) -> Self {
         Self { early: early.filter(|_| self.effort == Effort::Prefetch), ..self }
+    }
+
+    /// For a wide copy, with short keys for the trees in `short`.
+    pub fn widened(mut self, widening: usize, short: Trees) -> Self {
+        self.encoded.clear();
+        for List { tree, places, bytes } in &mut self.lists {
+            bytes.start = self.encoded.len();
+            put_queries(&self.queries[places.clone()], short.contains(*tree), &mut self.encoded);
+            bytes.end = self.encoded.len();
+        }
+        Self { widening, short, ..self }
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = TreeId> {
+        self.lists.iter().map(|list| list.tree)
+    }
+
+    fn is_short(&self, query: &Query) -> bool {
+        self.short.contains(query.tree) && is_low(query)
+    }
+
+    /// The asker's places of the short keys that every holder has searched for, and none has proved.
+    pub fn unproved(&self) -> Vec<usize> {
+        if self.short.0 == 0 {
+            return Vec::new();
+        }
+        let state = self.state.lock();
+        let unsearched = Trees::of(&state.unsearched);
+        let is_unproved = |&place: &usize| {
+            let query = &self.queries[place];
+            !state.settled[place] && self.is_short(query) && !unsearched.contains(query.tree)
+        };
+        (0..self.queries.len()).filter(is_unproved).map(|place| self.asked_at[place]).collect()
     }
 
     /// Whether a reply would still be of use.
@@ -312,6 +357,9 @@ impl Round {
                     }
                     state.settled[place] = true;
                 }
+                Wanted::Key(_, key) if self.is_short(query) && !proves(hit, kind, bytes, &key) => {
+                    continue;
+                }
                 Wanted::Key(..) if hit.is_proof => {
                     state.settled[place] = true;
                     state.open_keys[query.tree.at()] -= 1;
@@ -370,8 +418,9 @@ impl Round {
         let unsearched = Trees::of(&state.unsearched);
         let mut settled = vec![false; self.queries.len()];
         for (place, query) in self.queries.iter().enumerate() {
-            let is_searched =
-                matches!(query.wanted, Wanted::Key(..)) && !unsearched.contains(query.tree);
+            let is_searched = matches!(query.wanted, Wanted::Key(..))
+                && !unsearched.contains(query.tree)
+                && !self.is_short(query);
             settled[self.asked_at[place]] = (state.settled[place] || is_searched)
                 && !std::mem::replace(&mut state.is_reported[place], true);
         }
@@ -379,6 +428,12 @@ impl Round {
         found.extend(state.found.extract_if(.., |found| settled[found.query]));
         Answers { settled, found, folded: state.folded }
     }
+}
+
+/// Whether the hit for a short key is the low leaf of the whole `key` too.
+fn proves(hit: &Hit, kind: TreeKind, records: &[u8], key: &Field) -> bool {
+    let group = Group::decode(kind, hit.leaf.0 >> group_level(kind), &records[..group_bytes(kind)]);
+    hit.is_proof && group.is_ok_and(|group| group.leaf(hit.leaf.0).is_low_leaf_of(key))
 }
 
 #[cfg(test)]

@@ -15,6 +15,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 const RIVALS: usize = 4;
+/// With more holders than this, sending to a second copy takes longer than it saves.
+const MOST_TWINNED: usize = 30;
 
 pub(super) struct Routes {
     pub cut: Cut,
@@ -75,6 +77,7 @@ impl Routes {
 
     /// Adds another copy beside a holder for its trials, and the best other one while `is_calm`.
     pub fn add_seconds<'a>(&'a self, chosen: &mut Chosen<'a>, is_calm: bool, now: Instant) {
+        let is_calm = is_calm && chosen.len() <= MOST_TWINNED;
         let (mut tried, mut twinned) = (<[PartSet; RIVALS]>::default(), PartSet::default());
         for (batcher, errand) in &*chosen {
             let mut pace = batcher.pace();

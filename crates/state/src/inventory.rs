@@ -160,6 +160,10 @@ pub struct Intake {
     pub written: BlockSet,
     /// The blocks that its data directory knows no store there to have folded.
     pub skipped: BlockSet,
+    /// Those of them that this disk has never had, though a later copy of it may have.
+    pub unseen: BlockSet,
+    /// The blocks of its store that it has last asked the log's leave to append.
+    pub announced: BlockSet,
 }
 
 /// What one store has, up to its tip.

@@ -13,6 +13,8 @@ pub mod inventory;
 pub mod names;
 pub mod record;
 pub mod superblock;
+#[warn(missing_docs)]
+pub mod version;
 
 // The files: the base, each recent block's layer, the indexes, the chain and the archive.
 pub mod archive;

@@ -4,6 +4,7 @@ use crate::base::Floor;
 use crate::budgets::{Budgets, Revision};
 use crate::directory::{Claim, DirectoryLock, Inspected};
 use crate::migration::untied::check_volumes_fit;
+use crate::version::KnownVersion;
 use forkwood_disk::{Disk, is_churning};
 use forkwood_trees::Result;
 use futures::future::BoxFuture;
@@ -90,12 +91,16 @@ pub struct Options {
     /// Whether to begin an archive, which keeps every canonical block from then on readable. It
     /// needs a whole base. A store that has begun one goes on with it, whatever this says.
     pub archive: bool,
+    /// Whether a log keeps account of its history, which then takes only announced blocks.
+    pub announces: bool,
     /// Whether it follows a cluster from outside. A copy then gets a whole base, as an archive's does.
     pub mirror: bool,
     /// The caller's own lock on the directory, if it has one. [`Options::claim`] sets it.
     pub claim: Weak<Claim>,
     /// Overrides some of the above, which must therefore be read through [`Options::budgets`].
     pub revision: Revision,
+    /// That of the server's cluster.
+    pub version: KnownVersion,
 }
 
 /// The memory of the machine or the container, from which default budgets are cut.
@@ -166,8 +171,10 @@ impl Options {
             votes: false,
             admit_copy: None,
             archive: false,
+            announces: false,
             mirror: false,
             claim: Weak::new(),
+            version: KnownVersion::default(),
             revision: Revision::default(),
             hash_cache_bytes: (memory / 16).min(512 << 20),
             // At 64 MiB it reaches as far down as a full window of scattered writes has been.

@@ -317,6 +317,13 @@ pub fn seal(record: &mut [u8], salt: u64) {
     sum.copy_from_slice(&checksum(body, salt));
 }
 
+/// Adds the checksum of a portable `record` to a digest of others.
+#[inline]
+pub fn add_checksum(digest: u64, record: &[u8]) -> u64 {
+    let sum = record.last_chunk().expect("a record ends with its checksum");
+    digest.wrapping_add(u32::from_le_bytes(*sum).into())
+}
+
 /// `body`, then its checksum: a file that is one record.
 pub fn sealed(body: &[u8]) -> Vec<u8> {
     [body, &checksum(body, 0)].concat()

@@ -1,14 +1,15 @@
 //! An embeddable store of Merkle state trees that many clients fork, change and commit at once.
 //!
 //! This crate opens a store, applies commands to its chain, and runs its background work. It ties
-//! together five crates, and exports all that a program needs of them:
+//! together six crates, and exports all that a program needs of them:
 //!
 //! ```text
-//! store ─┬─► forks ──┬─► transfer ─► state ─► sched
-//!        └─► holder ─┘
+//! store ─┬─► forks ────────────┬─► transfer ─► state ─► sched
+//!        └─► holder ─► spread ─┘
 //!
 //! forks     Fork, Snapshot: reading a block, and writing on top of it in memory
 //! holder    Holder: some extents of the base, for the stores of other servers to read
+//! spread    reading from the holders of a spread base
 //! transfer  reading, repairing and copying state from other servers
 //! state     the files: the chain, each recent block's layer, the base and the archive
 //! sched     sharing the cores
@@ -24,6 +25,7 @@ mod proposals;
 // Older blocks: reading about them, folding them, and keeping them for good.
 mod archiving;
 mod history;
+mod outlook;
 mod pruning;
 
 // Other servers, and the holders of a spread base.
@@ -68,12 +70,13 @@ pub use forkwood_state::options::{
     AdmitCopy, CopyClaim, CopyRoom, Options, WINDOW_KEY_BYTES, memory_bytes,
 };
 pub use forkwood_state::verify::Verified;
+pub use forkwood_state::version::{ClusterVersion, KnownVersion};
 // These are only for tests and tools.
 pub use forkwood_spread::Route;
 #[doc(hidden)]
 pub use forkwood_state::{
     base, keys, layer,
-    migration::{has_markers, write_superblocks},
+    migration::{has_markers, raise_version, write_superblocks},
     record, superblock,
 };
 pub use forkwood_transfer::copy::{
@@ -81,10 +84,11 @@ pub use forkwood_transfer::copy::{
     copy_proved_state, copy_state, finish_copy, is_being_copied, lacks_archive, make_room_for_copy,
     repair_store,
 };
-pub use forkwood_transfer::peers;
+pub use forkwood_transfer::{gather, peers};
 pub use forkwood_trees::MAX_INSERT_ITEMS;
 pub use history::{CHANGES_PAGE_LEAVES, ChainCheck, EVENTS_PER_PAGE};
 pub use open::OpenError;
+pub use outlook::Outlook;
 pub use proposals::{Loss, ProposalHandle, ProposalUse};
 pub use restoring::{SurvivingLeaves, restore_state};
 pub use stats::Stats;
@@ -161,6 +165,8 @@ pub(crate) struct Inner {
     /// Held for a round of pruning or of repair, outside every other lock.
     pruning: Mutex<pruning::Waiting>,
     pace: pruning::Pace,
+    spare_time: peering::SpareTime,
+    newest_steps: outlook::NewestSteps,
     failures: Failures,
     counters: stats::Counters,
 }

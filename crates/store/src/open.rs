@@ -238,6 +238,8 @@ impl Store {
             pruning: Default::default(),
             dropped_rewinds: Default::default(),
             pace: Default::default(),
+            spare_time: Default::default(),
+            newest_steps: Default::default(),
             failures: Default::default(),
             counters: Default::default(),
         });

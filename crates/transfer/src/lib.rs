@@ -9,6 +9,7 @@
 
 // The messages, and getting proved pieces of a base from whichever peers have them.
 pub mod donors;
+pub mod gather;
 pub mod peers;
 
 // Replacing damaged records, and bringing holders up to date.

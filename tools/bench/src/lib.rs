@@ -48,6 +48,7 @@ pub use latencies::Percentiles;
 pub use outcome::Kind;
 pub use rendezvous::Team;
 pub use report::{Operations, Report, SlotRow};
+pub use results::Excuse;
 pub use split::{Chains, Split};
 pub use tails::{Finish, Tail, Tails};
 pub use tally::Fetched;

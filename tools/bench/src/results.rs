@@ -3,6 +3,7 @@
 use crate::{latencies::millis, split::Chains, steps::Steps, tails::Tail};
 use crate::{tally::Tally, workload::WARM_UP_SLOTS};
 use forkwood_trees::BlockNumber;
+use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::{Duration, SystemTime};
@@ -16,8 +17,6 @@ pub struct Results {
     pub unmeasured: Tally,
     /// By server, the new blocks that it could not fork when first asked, though it answered.
     pub lagging: BTreeMap<u64, BTreeSet<BlockNumber>>,
-    /// By server, the new blocks for which nobody waited, since it was silent or draining.
-    pub excused: BTreeMap<u64, BTreeSet<BlockNumber>>,
     pub spot_checked: u64,
     pub filled_blocks: u64,
     pub broke_off: Option<String>,
@@ -35,6 +34,22 @@ impl Results {
         } else {
             self.tallies.entry(slot).or_default()
         }
+    }
+}
+
+/// Why a slot did not wait until a server could fork its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Excuse {
+    Silent,
+    /// It answers, but has yet to enter service.
+    Joining,
+    Draining,
+}
+
+impl fmt::Display for Excuse {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
     }
 }
 
@@ -62,6 +77,9 @@ pub struct SlotTimes {
     pub forkable: Tail,
     /// The last server that could fork the block.
     pub last_to_fork: Option<u64>,
+    pub excused: BTreeMap<u64, Excuse>,
+    /// The builder of the last attempt.
+    pub proposer: u32,
 }
 
 impl fmt::Display for SlotTimes {
@@ -75,6 +93,9 @@ impl fmt::Display for SlotTimes {
         }
         if self.late_validators > 0 {
             write!(f, ", {} late validators", self.late_validators)?;
+        }
+        for (server, excuse) in &self.excused {
+            write!(f, ", server {server} {excuse}")?;
         }
         if !self.finished {
             f.write_str(", given up")?;

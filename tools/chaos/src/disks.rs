@@ -72,7 +72,7 @@ impl Testbed {
     }
 
     pub(crate) async fn verify(&self, data_dir: &Path) -> Result<()> {
-        let mut verify = tokio::process::Command::new(&self.program);
+        let mut verify = tokio::process::Command::new(self.newest_program());
         let output = verify.args(["verify", "--data"]).arg(data_dir).output().await?;
         ensure!(output.status.success(), "verify: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())

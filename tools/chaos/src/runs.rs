@@ -9,14 +9,19 @@ use crate::{
     probe::{Identities, Probe, eventually},
     testbed::Testbed,
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
 use forkwood_trees::{Field, TreeId, Write};
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 /// The log is kept so short that a server which was away for long has to copy the state.
 const LOG_KEEP_BYTES: u64 = 256 << 10;
@@ -49,6 +54,9 @@ pub struct Options {
     pub has_mirror: bool,
     /// A further client's program and arguments, or nothing.
     pub guest: Vec<String>,
+    /// A later `forkwood`. Each start draws it or the first for two thirds of the time. Then all get
+    /// it, and the version is raised among the faults.
+    pub next_program: Option<PathBuf>,
 }
 
 /// The sizes that a seed draws, so that different seeds reach different code.
@@ -163,7 +171,10 @@ pub async fn run(
     let nemesis =
         Nemesis { testbed: &testbed, seed: workload.seed, faults, longest_ms, late_holders, log };
     let rounds = async {
-        nemesis.run(duration).await?;
+        match &options.next_program {
+            Some(next) => upgrade(&nemesis, next, duration).await?,
+            None => nemesis.run(duration).await?,
+        }
         if faults.is_empty() { Ok(()) } else { nemesis.heal_only_a_majority().await }
     };
     let ran = tokio::select! {
@@ -175,6 +186,22 @@ pub async fn run(
     }
     log("auditing every server, and checking the history");
     testbed.finish(load).await
+}
+
+async fn upgrade(nemesis: &Nemesis<'_>, next: &Path, duration: Duration) -> Result<()> {
+    let testbed = nemesis.testbed;
+    testbed.begin_upgrade(next.into(), nemesis.seed);
+    nemesis.run(duration * 2 / 3).await?;
+    testbed.finish_roll().await?;
+    let mut raised = pin!(testbed.raise_version().map(|()| (nemesis.log)("the version is raised")));
+    let later = Nemesis { seed: !nemesis.seed, late_holders: 0, ..*nemesis };
+    let mut rounds = pin!(later.run(duration / 3));
+    tokio::select! {
+        () = &mut raised => return rounds.await,
+        ran = &mut rounds => ran?,
+    }
+    testbed.become_whole().await?;
+    tokio::time::timeout(LONG_RUN, raised).await.context("the version cannot be raised")
 }
 
 /// The client configs with which [`record`] acts.

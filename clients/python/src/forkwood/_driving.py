@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 import itertools
-from collections.abc import Callable, Coroutine, Generator, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterator
 from contextlib import suppress
 from typing import Any, Protocol
 from weakref import WeakKeyDictionary
@@ -80,34 +80,63 @@ class Driven(Coroutine[Any, Any, object]):
         self._steps.close()
 
 
-def dry_run(
-    next_pass: Any,
-    transactions: Iterable[object],
-    execute: Callable[[Any, object], Any],
-    is_async: bool,
-) -> object:
-    """Executes the transactions on each scratch view that `next_pass` gives."""
-    if not is_async and inspect.iscoroutinefunction(execute):
-        raise TypeError("an `async def` needs a view from `connect_async`")
-    listed = list(transactions)
+Execute = Callable[[Any, object], Any]
+
+
+def dry_run(turns: Any, listed: list[object], execute: Execute, is_async: bool) -> object:
+    check(execute, is_async)
 
     async def run() -> object:
-        while scratch := await next_pass() if is_async else next_pass():
-            with scratch:
-                for transaction in listed:
-                    try:
-                        result = execute(scratch, transaction)
-                        if is_async:
-                            await result
-                    except Exception:
-                        # It has read made-up values. The real run meets any true failure again.
-                        pass
-                    scratch.revert_to(0)
-        return next_pass.is_complete
+        await run_passes(turns, listed, execute, is_async)
+        return turns.is_complete
 
     if is_async:
         return run()
+    run_blocking(run())
+    return turns.is_complete
+
+
+def dry_run_in_parts(turns: Any, listed: list[object], execute: Execute, is_async: bool) -> object:
+    check(execute, is_async)
+
+    async def awaited() -> AsyncIterator[list[object]]:
+        while True:
+            await run_passes(turns, listed, execute, is_async)
+            if not (part := listed[slice(*turns.span)]):
+                return
+            yield part
+
+    def blocking() -> Iterator[list[object]]:
+        while True:
+            run_blocking(run_passes(turns, listed, execute, is_async))
+            if not (part := listed[slice(*turns.span)]):
+                return
+            yield part
+
+    return awaited() if is_async else blocking()
+
+
+def check(execute: Execute, is_async: bool) -> None:
+    if not is_async and inspect.iscoroutinefunction(execute):
+        raise TypeError("an `async def` needs a view from `connect_async`")
+
+
+def run_blocking(steps: Coroutine[Any, Any, object]) -> None:
     # It awaits nothing, so one step takes it to its end.
     with suppress(StopIteration):
-        run().send(None)
-    return next_pass.is_complete
+        steps.send(None)
+
+
+async def run_passes(turns: Any, listed: list[object], execute: Execute, is_async: bool) -> None:
+    """Executes a span of the transactions on each scratch view that `turns` gives."""
+    while scratch := await turns() if is_async else turns():
+        with scratch:
+            for transaction in listed[slice(*turns.span)]:
+                try:
+                    result = execute(scratch, transaction)
+                    if is_async:
+                        await result
+                except Exception:
+                    # It has read made-up values. The real run meets any true failure again.
+                    pass
+                scratch.revert_to(0)

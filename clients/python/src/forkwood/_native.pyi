@@ -4,7 +4,15 @@ A method that is marked `@_waits` may wait for a server. After `connect` it bloc
 `connect_async` it gives a coroutine.
 """
 
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Iterator,
+    Mapping,
+)
 from os import PathLike
 from typing import (
     Any,
@@ -412,6 +420,23 @@ class View(Writer[_Mode]):
         transactions: Iterable[_T],
         execute: Callable[[View[Async], _T], Awaitable[object]],
     ) -> _Later[bool]: ...
+    @overload
+    def dry_run_in_parts(
+        self: View[Blocking],
+        transactions: Iterable[_T],
+        execute: Callable[[View[Blocking], _T], object],
+    ) -> Iterator[list[_T]]:
+        """`dry_run` that gives the transactions a part at a time, as soon as their keys are here.
+
+        Execute each part before you take the next. The server then hashes the first parts while it
+        fetches the keys of the last.
+        """
+    @overload
+    def dry_run_in_parts(
+        self: View[Async],
+        transactions: Iterable[_T],
+        execute: Callable[[View[Async], _T], Awaitable[object]],
+    ) -> AsyncIterator[list[_T]]: ...
     def keys_read(self) -> KeyList:
         """The keys that were read from the base since the last seal, at most 2,097,152."""
     def publish_keys(self) -> KeyList:

@@ -21,34 +21,50 @@ const WEIGHT_OF_A_LONE_PASS = 4;
 export type Execute<T> = (state: ExecutorState, transaction: T) => Promise<unknown>;
 
 /** One pass. A key that is not at hand reads as absent. */
-class Scratch extends ExecutorState {
+export class Scratch extends ExecutorState {
   readonly missed = new Set<Key>();
   /** The reads of the base before the first miss, which the real run will make too. */
   trueReads = 0;
   #reads = 0;
   #missedReads = 0;
+  #untaken: Key[] = [];
 
   constructor(
     genesis: Genesis,
-    written: Overlay,
+    private readonly written: Overlay,
     private readonly cache: Cache,
     /** The keys that the dry run may still fetch. */
     private readonly room: number,
   ) {
-    super(genesis, new Overlay(new Map(written.values)));
+    super(genesis, new Overlay(new Map()));
   }
 
   protected read(key: Key): Value {
-    const written = this.overlay.values.get(key);
+    const written = this.overlay.values.get(key) ?? this.written.values.get(key);
     if (written !== undefined) return written === UNCERTAIN ? null : written;
-    const value = this.cache.get(key);
+    let value = this.cache.get(key);
+    // An earlier transaction has gone without it, so the base's value may be out of date here, and
+    // would only lead to keys that nothing reads.
+    if (value !== undefined && this.#hasTaken && this.missed.has(key)) value = undefined;
     this.#reads += 1;
     if (value === undefined) {
       this.#missedReads += 1;
-      if (this.missed.size <= this.room) this.missed.add(key);
+      const { size } = this.missed;
+      if (size <= this.room && this.missed.add(key).size > size) this.#untaken.push(key);
     }
     if (this.#missedReads === 0) this.trueReads += 1;
     return value ?? null;
+  }
+
+  get #hasTaken(): boolean {
+    return this.#untaken.length < this.missed.size;
+  }
+
+  /** The keys that were missed since the last that it gave, if they are at least so many. */
+  takeMissed(least: number): Key[] | undefined {
+    if (this.missed.size > this.room)
+      throw invalid(`a dry run fetches at most ${this.cache.blockKeys} keys`);
+    return this.#untaken.length >= least ? this.#untaken.splice(0) : undefined;
   }
 
   /** What it takes from the dry run's patience, after a pass with those true reads. */
@@ -76,36 +92,56 @@ class Scratch extends ExecutorState {
   }
 }
 
-/** Whether it has found every key. It fetches none before `placed`. */
-export async function dryRun<T>(
-  genesis: Genesis,
-  written: Overlay,
-  base: Base,
-  transactions: readonly T[],
-  execute: Execute<T>,
-  placed: Promise<unknown> | undefined,
-): Promise<boolean> {
-  const { cache } = base;
-  // A pass moves old keys among the young, so the first needs room too.
-  cache.keepForBlock(0);
-  for (let room = cache.blockKeys, patience = PATIENCE, trueReads = -1; patience > 0; ) {
-    const scratch = new Scratch(genesis, written, cache, room);
-    await scratch.run(transactions, execute);
-    const { missed } = scratch;
-    if (missed.size === 0) return true;
-    if (missed.size > room) throw invalid(`a dry run fetches at most ${cache.blockKeys} keys`);
-    cache.keepForBlock(missed.size);
-    room -= missed.size;
-    patience -= scratch.waste(trueReads);
-    trueReads = scratch.trueReads;
-    try {
-      await placed;
-      await base.fetch(missed);
-    } catch (error) {
-      // Only the fork can still read the base, and its answers are not cached.
-      if (isOutOfReach(error)) break;
-      throw error;
-    }
+/** The passes of one dry run, which share the keys that a block may fetch. */
+export class DryRun<T> {
+  #room: number;
+
+  constructor(
+    private readonly genesis: Genesis,
+    private readonly written: Overlay,
+    /** A seal replaces it. */
+    private readonly base: () => Base,
+    readonly execute: Execute<T>,
+    /** No key is fetched before this. */
+    private readonly placed: Promise<unknown> | undefined,
+  ) {
+    this.#room = base().cache.blockKeys;
   }
-  return false;
+
+  scratch({ cache } = this.base()): Scratch {
+    // A pass moves old keys among the young, so the first needs room too.
+    cache.keepForBlock(0);
+    return new Scratch(this.genesis, this.written, cache, this.#room);
+  }
+
+  /** Counts the keys as fetched, and gives what fetches them. */
+  claim(keys: Key[], base = this.base()): () => Promise<void> {
+    base.cache.keepForBlock(keys.length);
+    this.#room -= keys.length;
+    return async () => {
+      await this.placed;
+      await base.fetch(keys);
+    };
+  }
+
+  /** Whether it has found every key. */
+  async passes(transactions: readonly T[]): Promise<boolean> {
+    const base = this.base();
+    for (let patience = PATIENCE, trueReads = -1; patience > 0; ) {
+      const scratch = this.scratch(base);
+      await scratch.run(transactions, this.execute);
+      patience -= scratch.waste(trueReads);
+      trueReads = scratch.trueReads;
+      const missed = scratch.takeMissed(1);
+      if (!missed) return true;
+      try {
+        await this.claim(missed, base)();
+      } catch (error) {
+        // Only the fork can still read the base, and its answers are not cached.
+        if (isOutOfReach(error)) break;
+        throw error;
+      }
+    }
+    return false;
+  }
 }

@@ -14,19 +14,20 @@ import type { ExpectedRoots, Header, Proposal, Roots } from '../types.js';
 import type { View } from '../view.js';
 import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
 import { Cache, type Value } from './cache.js';
-import { dryRun, type Execute } from './dry-run.js';
+import { DryRun, type Execute } from './dry-run.js';
 import { knownOfBase } from './known.js';
 import { findKeys, nameOf } from './named-keys.js';
 import { Overlay, UNCERTAIN } from './overlay.js';
 import { fieldOf, type Key } from './packed.js';
 import { Parent } from './parent.js';
+import { inParts } from './parts.js';
 import { ExecutorState } from './state.js';
 import { ViewTrees } from './trees.js';
 import { Writer } from './writer.js';
 
 /** A digest of more items matches nothing. */
 const MAX_HELD_ITEMS = 1 << 25;
-/** With a longer round trip, waiting for the fork to open costs more than its server can save. */
+/** With a longer round trip, one more of them costs more than it can save the fork's server. */
 const NEAR_MS = 10;
 
 export interface ViewOptions extends Omit<ForkOptions, 'replayable'>, ViewSizes {}
@@ -238,12 +239,28 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * the transactions need more than 2,097,152 keys, or `cachedKeys` if that is more.
    */
   async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<boolean> {
+    return this.#dryRunOf(execute).passes(list('transactions', transactions));
+  }
+
+  /**
+   * `dryRun` that gives the transactions in order, a part at a time, as soon as their keys are here.
+   * Execute each part before you take the next. The server then hashes the first parts while it
+   * fetches the keys of the last.
+   */
+  async *dryRunInParts<T>(
+    transactions: readonly T[],
+    execute: Execute<T>,
+  ): AsyncGenerator<T[], void> {
+    const [run, all] = [this.#dryRunOf(execute), list('transactions', transactions)];
+    yield* inParts(run, all, this.client.hasServerWithin(NEAR_MS));
+  }
+
+  #dryRunOf<T>(execute: Execute<T>): DryRun<T> {
     this.#writer.checkSound();
     if (typeof execute !== 'function') throw invalid('`execute` must be a function');
     // Its keys go to the fork's server, if waiting to learn which that is costs little.
     const placed = this.client.hasServerWithin(NEAR_MS) ? this.#opening : undefined;
-    const all = list('transactions', transactions);
-    return dryRun(this.genesis, this.overlay, this.#base, all, execute, placed);
+    return new DryRun(this.genesis, this.overlay, () => this.#base, execute, placed);
   }
 
   /**

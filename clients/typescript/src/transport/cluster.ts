@@ -23,10 +23,11 @@ const SHORT_LIST_LIFE_MS = 1000;
 /** After this many servers have sent a call on, all may be behind, so it waits where it is. */
 const MOST_DETOURS = 5;
 /** A server gives up waiting by itself after this. */
-const SERVER_TIMEOUT_MS = 5000;
+export const SERVER_TIMEOUT_MS = 5000;
 /** A server waits this long for an event before it gives an empty page. */
 const EVENTS_WAIT_MS = 2000;
 const MEASURED_SERVERS = 8;
+const WARM_PAUSE_MS = 10_000;
 /** A name that takes longer to look up counts from when it is known. */
 const LOOKUP_PATIENCE_MS = 250;
 
@@ -54,14 +55,13 @@ export interface Routing {
 }
 
 export class Cluster {
-  /** What the caller has said. Without that, a client that may commit is taken for a builder. */
-  saidItBuilds: boolean | undefined;
   #mayPublish = false;
   #links: Link[] = [];
   readonly #facts: ClusterFacts = {};
   /** When the list was last asked for, and how long it may be used at most. */
   #list = { askedMs: 0, lifeMs: Number.POSITIVE_INFINITY };
   #closed = false;
+  #warmer: NodeJS.Timeout | undefined;
   /** Servers that have left, but still hold forks of this client. */
   #retired: Link[] = [];
   /** The ways to the configured addresses, while they are being asked. */
@@ -90,8 +90,15 @@ export class Cluster {
     return this.#links.filter((link) => !link.isSlow);
   }
 
+  /** Without this, a client that may commit is taken for a builder. */
+  expectBuilding(builds: boolean): void {
+    const isNews = this.#facts.saidItBuilds !== builds;
+    this.#facts.saidItBuilds = builds;
+    if (isNews) this.#keepWarm();
+  }
+
   get mayBuild(): boolean {
-    return this.saidItBuilds ?? this.#mayPublish;
+    return this.#facts.saidItBuilds ?? this.#mayPublish;
   }
 
   get isClosed(): boolean {
@@ -324,8 +331,21 @@ export class Cluster {
     return allowed;
   }
 
+  /**
+   * Dials and times the server of a validator's next fork now and then, so that all validators do
+   * not do so as a block starts, and the path is not forgotten. Tunnels and NATs forget after 30 s.
+   */
+  #keepWarm(): void {
+    clearTimeout(this.#warmer);
+    if (this.#closed || this.mayBuild) return;
+    this.refreshIfDue(SERVER_LIST_LIFE_MS);
+    const [next] = this.#ranked(this.#links, { forFork: true });
+    next?.unary('Describe', [], proto.Description).catch(() => {});
+    this.#warmer = setTimeout(() => this.#keepWarm(), WARM_PAUSE_MS * (1 + Math.random())).unref();
+  }
+
   hasServerWithin(roundTripMs: number): boolean {
-    return this.#links.some(({ distance }) => (distance.ms ?? roundTripMs) < roundTripMs);
+    return this.#links.some((link) => link.isWithin(roundTripMs));
   }
 
   /** `crowded` has asked for the next fork to go elsewhere. */

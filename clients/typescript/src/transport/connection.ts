@@ -22,6 +22,8 @@ import { STREAM_WINDOW_BYTES, Window } from './window.js';
 const TICKS = 8;
 /** After this many ticks of silence the server is passed over, and replayable forks start anew. */
 const SUSPECT_TICKS = 3;
+/** After this many, a silence that an upload would explain is put to the test. */
+const DOUBT_TICKS = 2;
 /** A ping waits behind the requests before it, which are given the time that this rate needs. */
 const SLOW_UPLINK_BYTES_PER_MS = 128;
 const MAX_DOUBLINGS = 4;
@@ -57,6 +59,8 @@ export class Connection {
   /** What the present silence was given at its start. */
   #graceTicks = 0;
   #secondOpinion: Connection | undefined;
+  /** The dial that tests the present silence, until it is greeted. */
+  #doubt: Connection | undefined;
   /** The silence after which the dial is given up. */
   readonly #dialTicks: number;
   /** A slow look-up is not the server's silence, though calls try the others meanwhile. */
@@ -117,6 +121,10 @@ export class Connection {
     return !this.#ended && !this.#session.closed && !this.#session.destroyed;
   }
 
+  get roundTripMs(): number {
+    return this.#roundTripMs;
+  }
+
   call(method: string, headers: OutgoingHttpHeaders): Call {
     if (!this.isOpen) throw new Unreachable('not_sent', `${this.address} has hung up`);
     const stream = this.#session.request({
@@ -153,6 +161,7 @@ export class Connection {
     clearInterval(this.#timer);
     clearTimeout(this.#lossProbe);
     this.#secondOpinion?.close(why);
+    this.#doubt?.close(why);
     // The socket goes first, so that the server sees broken streams and keeps their forks.
     this.#socket.destroy();
     for (const call of this.#calls) call.cancel(why);
@@ -178,8 +187,7 @@ export class Connection {
       const isUnanswered = bytesReceived(this.#socket) === this.#bytesReadAtWait;
       if (isUnanswered && this.#waiting.size > 0 && this.isOpen) this.#ping(() => {});
     };
-    const roundTripMs = Math.min(this.#roundTripMs, this.settings.livenessMs);
-    this.#lossProbe = setTimeout(probe, LOSS_PROBE_MS + roundTripMs).unref();
+    this.#lossProbe = setTimeout(probe, LOSS_PROBE_MS + this.#distanceMs).unref();
   }
 
   #watch(): void {
@@ -228,6 +236,7 @@ export class Connection {
       this.#graceTicks = this.#explainedTicks();
       this.#ping(() => {});
     }
+    this.#doubtUpload(silentTicks);
     const ticks = silentTicks - this.#graceTicks;
     const giveUp = () => {
       this.health.cutUploadBytes = this.#bytesOnTheirWay();
@@ -248,6 +257,30 @@ export class Connection {
       const done = () => fresh.close(new Unreachable('not_sent', 'it was only a probe'));
       void fresh.greeted.then(replace).then(done, done);
     }
+  }
+
+  /**
+   * A frozen server's kernel takes an upload too, and so looks like a slow link. But then no new
+   * connection is greeted either. That passes the server over, and gives up nothing. On a link that
+   * has proved slow, a greeting may be late too, and to start anew would only add to the upload.
+   */
+  #doubtUpload(silentTicks: number): void {
+    const distanceTicks = this.#ticksIn(this.#distanceMs);
+    if (this.#graceTicks - distanceTicks <= SUSPECT_TICKS || this.health.cutUploadBytes > 0) return;
+    if (silentTicks === DOUBT_TICKS && !this.#doubt) {
+      // So it is given the time that a distant server needs.
+      const suspected = new Health();
+      suspected.noteSilence();
+      const fresh = new Connection(this.address, this.settings, suspected);
+      this.#doubt = fresh;
+      const done = () => {
+        this.#doubt = undefined;
+        fresh.close(new Unreachable('not_sent', 'it was only a probe'));
+      };
+      void fresh.greeted.then(() => this.health.noteAnswer()).then(done, done);
+    }
+    const isDue = silentTicks === DOUBT_TICKS + 2 * distanceTicks + SUSPECT_TICKS;
+    if (isDue && this.#doubt && bytesReceived(this.#doubt.#socket) === 0) this.health.noteSilence();
   }
 
   #bytesOnTheirWay(): number {
@@ -271,8 +304,15 @@ export class Connection {
     const sharers = cutUploadBytes > STREAM_WINDOW_BYTES ? this.serverCount : 1;
     const slowness = sharers * 2 ** Math.min(replacements, MAX_DOUBLINGS);
     const uploadMs = Math.min((bytes * slowness) / SLOW_UPLINK_BYTES_PER_MS, MAX_UPLOAD_MS);
-    const { livenessMs } = this.settings;
-    return Math.floor(((Math.min(this.#roundTripMs, livenessMs) + uploadMs) * TICKS) / livenessMs);
+    return this.#ticksIn(this.#distanceMs + uploadMs);
+  }
+
+  get #distanceMs(): number {
+    return Math.min(this.#roundTripMs, this.settings.livenessMs);
+  }
+
+  #ticksIn(ms: number): number {
+    return Math.floor((ms * TICKS) / this.settings.livenessMs);
   }
 
   #ping(onPong: () => void): void {

@@ -15,7 +15,7 @@ import { closeOnRenewal } from './renewal.js';
 const MEMBERSHIP_HEADER = 'forkwood-membership';
 const SLOW_HEADER = 'forkwood-slow-by-us';
 
-/** What the servers have told of their cluster. All links of a client share one. */
+/** What the servers have told of their cluster, and the program of itself. All links share one. */
 export interface ClusterFacts {
   /** Every call names it, so that another cluster at the same address refuses the call. */
   id?: string;
@@ -24,6 +24,7 @@ export interface ClusterFacts {
   protocolRevision?: number;
   leaseMs?: number;
   serverCount?: number;
+  saidItBuilds?: boolean;
 }
 
 export class Link {
@@ -68,6 +69,12 @@ export class Link {
     return !Object.hasOwn(this.settings.via, this.server.address);
   }
 
+  /** A handshake is timed only in the background, and never on loopback or for a lone server. */
+  isWithin(roundTripMs: number): boolean {
+    const times = [this.#connection?.roundTripMs, this.distance.ms];
+    return this.distance.isLocal || times.some((ms) => ms !== undefined && ms < roundTripMs);
+  }
+
   get isSlow(): boolean {
     return this.slowByUs > 0;
   }
@@ -106,12 +113,14 @@ export class Link {
     await connection.greeted;
     const id = this.settings.cluster ?? this.cluster.id;
     const membership = !resumes && this.cluster.membership;
+    const validates = method === 'Fork' && this.cluster.saidItBuilds === false;
     const call = connection.call(method, {
       ...(membership && { [MEMBERSHIP_HEADER]: membership }),
       ...(id && { 'forkwood-cluster-bin': Buffer.from(id).toString('base64') }),
       // A seed's is 0, since any server may answer there.
       ...(this.server.id && { 'forkwood-server': this.server.id }),
       ...(maxLagMs && { 'forkwood-max-lag-ms': maxLagMs }),
+      ...(validates && { 'forkwood-no-building': 1 }),
     });
     call.onResponse((headers) => {
       const told = Number(headers[MEMBERSHIP_HEADER]);

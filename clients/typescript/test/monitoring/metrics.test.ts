@@ -63,7 +63,12 @@ test('every metric that is named exists', async () => {
     ...(await scrapeAt(`http://${holder?.monitor}`)),
   ]);
   // It is there only while a backup follows, which `cli::followed_backup` checks.
-  const exists = (name: string) => exported.has(name) || name === 'forkwood_backup_lag_seconds';
+  const sometimes = ['forkwood_backup_lag_seconds'];
+  // A forecast is there only while something is running out, which the server's `forecasts` check.
+  for (const name of ['blocks_left_for_keys', 'blocks_left_for_disk', 'holders_room_days']) {
+    sometimes.push(`forkwood_${name}`);
+  }
+  const exists = (name: string) => exported.has(name) || sometimes.includes(name);
   for (const file of ['dashboard.json', 'alerts.yml', 'alerts.test.yml']) {
     const named = (await readFile(join(DEPLOY, file), 'utf8')).match(/forkwood_\w+/g) ?? [];
     assert.ok(named.length > 10, file);

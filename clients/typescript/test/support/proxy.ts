@@ -59,6 +59,12 @@ export class Network implements AsyncDisposable {
     return [...this.#pairs].reduce((sum, { server }) => sum + server.bytesRead, 0);
   }
 
+  /** The function that it gives says whether all that are open now still are. */
+  watchOpen(): () => boolean {
+    const open = [...this.#pairs];
+    return () => open.length > 0 && open.every((pair) => this.#pairs.has(pair));
+  }
+
   async #listen(address: string): Promise<string> {
     const listener = createServer({ noDelay: true }, (client) => {
       if (this.down || address === this.unreachable) return void client.destroy();

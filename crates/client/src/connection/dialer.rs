@@ -153,6 +153,7 @@ impl Dialer {
             membership: self.membership.clone(),
             server_id,
             max_lag_ms: None,
+            validates: false,
         };
         let dialer = self.clone();
         tokio::spawn(async move {

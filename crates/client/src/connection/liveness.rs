@@ -9,7 +9,8 @@ use h2::{Ping, PingPong};
 use http::uri::Authority;
 use parking_lot::Mutex;
 use std::{
-    future::poll_fn,
+    convert::Infallible,
+    future::{pending, poll_fn},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -165,16 +166,25 @@ impl Watchdog<'_> {
         let distance_ticks = self.ticks_in(self.round_trip);
         let mut unexplained_ticks = 0;
         let mut upload_ticks = self.ticks_in(self.round_trip + self.upload_time()) - distance_ticks;
+        let is_explained = upload_ticks > SUSPECT_TICKS;
         // An upload explains a silence only while TCP gets it through.
-        while unexplained_ticks < distance_ticks + SUSPECT_TICKS - 1 {
-            if !self.stays_at(before, 1).await {
-                return false;
+        let lasting = async {
+            while unexplained_ticks < distance_ticks + SUSPECT_TICKS - 1 {
+                if !self.stays_at(before, 1).await {
+                    return false;
+                }
+                if upload_ticks > 0 && !self.uplink.is_stalled() {
+                    (upload_ticks, unexplained_ticks) = (upload_ticks - 1, 0);
+                } else {
+                    unexplained_ticks += 1;
+                }
             }
-            if upload_ticks > 0 && !self.uplink.is_stalled() {
-                (upload_ticks, unexplained_ticks) = (upload_ticks - 1, 0);
-            } else {
-                unexplained_ticks += 1;
-            }
+            true
+        };
+        tokio::select! {
+            biased;
+            lasts = lasting => if !lasts { return false },
+            never = Box::pin(self.doubt(distance_ticks)), if is_explained => match never {},
         }
         let is_stalled = upload_ticks > 0;
         let has_resumed = || is_stalled && !self.uplink.is_stalled();
@@ -199,6 +209,25 @@ impl Watchdog<'_> {
                 is_dead
             }
         }
+    }
+
+    /// A frozen server's kernel takes an upload too, and so looks like a slow link. But then no new
+    /// connection is greeted either. That passes the server over, and gives up nothing.
+    async fn doubt(&self, distance_ticks: u32) -> Infallible {
+        let (tick, watch) = (self.dialer.tick(), Watch::default());
+        sleep(tick).await;
+        let pass_over = async {
+            if watch.stays_at(0, 2 * distance_ticks + SUSPECT_TICKS, tick).await {
+                self.health.note_silence();
+            }
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            Ok(_) = self.dialer.greet(self.server, watch.traffic.clone()) => self.health.note_answer(),
+            () = pass_over => {}
+        }
+        pending().await
     }
 
     /// The silence that this client's own upload may explain.

@@ -79,6 +79,8 @@ pub(crate) struct Connection {
     server_id: Option<u64>,
     /// The lag that the calls of this clone allow their server.
     max_lag_ms: Option<u64>,
+    /// Whether the calls of this clone say that they build nothing.
+    validates: bool,
 }
 
 /// 0 if the header is absent.
@@ -95,8 +97,17 @@ impl Connection {
         self.watch.window.lock().round_trip()
     }
 
+    /// Its watch pings a server that owes an answer, and ends the connection if none comes.
+    pub fn ping_if_idle(&self) {
+        drop(self.watch.waiting(0));
+    }
+
     pub fn with_max_lag(self, max_lag_ms: Option<u64>) -> Self {
         Self { max_lag_ms, ..self }
+    }
+
+    pub fn validating(self, validates: bool) -> Self {
+        Self { validates, ..self }
     }
 
     /// For a call that only this server can take, whichever voters it has.
@@ -125,6 +136,9 @@ impl Connection {
         }
         if let Some(ms) = self.max_lag_ms {
             request.headers_mut().insert(wire::MAX_LAG_HEADER, ms.into());
+        }
+        if self.validates {
+            request.headers_mut().insert(wire::NO_BUILDING_HEADER, 1.into());
         }
         let unanswered_bytes = first.len();
         let _waiting = self.watch.waiting(unanswered_bytes);

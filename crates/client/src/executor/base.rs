@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, SetOnce, oneshot};
 
 /// Later misses gather in one batch until one of these is answered.
 const BATCHES_IN_FLIGHT: usize = 4;
-/// With a longer round trip, waiting for the fork to open costs more than its server can save.
+/// With a longer round trip, one more of them costs more than it can save the fork's server.
 const NEAR: Duration = Duration::from_millis(10);
 
 /// What an executor's view has asked of the servers in order to read its base.
@@ -348,11 +348,15 @@ impl BaseReader {
         }
     }
 
+    pub fn has_a_server_near(&self) -> bool {
+        let links = self.client().known_links();
+        links.iter().filter_map(|it| it.ping_time().or(it.distance())).any(|it| it < NEAR)
+    }
+
     /// Reads a dry run's keys in one round trip, and caches them.
     pub async fn fetch(self: &Arc<Self>, keys: &[Key]) -> Result<Vec<Option<Field>>> {
         let (parent, opened) = (self.parent(), self.state.lock().header_check.clone());
-        let links = self.client().known_links();
-        if links.iter().filter_map(|it| it.ping_time().or(it.distance())).any(|it| it < NEAR) {
+        if self.has_a_server_near() {
             // The answers would wait for this anyway.
             OptionFuture::from(opened).await;
         }

@@ -3,7 +3,7 @@
 use super::index::{Key, KeySet};
 use super::{ExecutorView, Mode};
 use forkwood_trees::{Code, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// About so many reads of a pass take as long as one round trip.
 const READS_PER_ROUND_TRIP: u64 = 1024;
@@ -17,6 +17,8 @@ const WEIGHT_OF_A_LONE_PASS: u32 = 4;
 #[derive(Default)]
 pub(super) struct Pass {
     missed: KeySet,
+    /// So many of those are being fetched already.
+    taken: usize,
     /// The keys that the dry run may still fetch.
     room: usize,
     reads: u64,
@@ -24,6 +26,9 @@ pub(super) struct Pass {
     /// The reads before the first miss, which the real run will make too.
     true_reads: u64,
 }
+
+/// The copy of a view on which one pass runs.
+pub(super) struct Scratch(ExecutorView);
 
 impl ExecutorView {
     /// Fetches what these transactions will read, in one round trip for each level of dependence,
@@ -42,34 +47,36 @@ impl ExecutorView {
         transactions: &'a [T],
         execute: impl Fn(Self, &'a T) -> F,
     ) -> Result<bool> {
+        self.passes(transactions, &execute, &mut self.0.base.block_keys()).await
+    }
+
+    /// [`Self::dry_run`], which takes the keys that it fetches from `room`.
+    pub(super) async fn passes<'a, T, F: Future>(
+        &self,
+        transactions: &'a [T],
+        execute: &impl Fn(Self, &'a T) -> F,
+        room: &mut usize,
+    ) -> Result<bool> {
         if self.as_verifying().is_some() {
             return self.check_sound().map(|()| true);
         }
         let base = &self.0.base;
-        let (mut room, mut patience, mut true_reads) = (base.block_keys(), PATIENCE, None);
+        let (mut patience, mut true_reads) = (PATIENCE, None);
         let is_complete = loop {
-            self.check_sound()?;
-            base.rewind_cache();
-            let overlay = self.0.local.lock().overlay.scratch_copy();
-            let mode = Mode::Dry(Mutex::new(Pass { room, ..Pass::default() }));
-            let scratch = Self::new(base.clone(), overlay, mode);
+            let scratch = self.scratch(*room)?;
             for transaction in transactions {
-                execute(scratch.clone(), transaction).await;
-                scratch.0.local.lock().overlay.revert_all();
+                execute(scratch.view(), transaction).await;
+                scratch.end_transaction();
             }
-            let Mode::Dry(pass) = &scratch.0.mode else { unreachable!("it was made so") };
-            let pass = std::mem::take(&mut *pass.lock());
-            drop(scratch);
+            let pass = match scratch.end(room) {
+                Ok(pass) => pass,
+                Err(refusal) => break Err(refusal),
+            };
             let missed = &pass.missed.keys;
-            if missed.len() > room {
-                let why = format!("a dry run fetches at most {} keys", base.block_keys());
-                break Err(Code::InvalidArgument.because(why));
-            }
             base.keep_for_block(missed.len());
             if missed.is_empty() {
                 break Ok(true);
             }
-            room -= missed.len();
             patience = patience.saturating_sub(pass.waste(true_reads.replace(pass.true_reads)));
             // After a failure the real run's misses turn to the fork, whose answers are not cached.
             if base.fetch(missed).await.is_err() || patience == 0 {
@@ -82,6 +89,49 @@ impl ExecutorView {
         }
         is_complete
     }
+
+    /// Starts a pass that may miss so many keys.
+    pub(super) fn scratch(&self, room: usize) -> Result<Scratch> {
+        self.check_sound()?;
+        self.0.base.rewind_cache();
+        let overlay = self.0.local.lock().overlay.scratch_copy();
+        let mode = Mode::Dry(Mutex::new(Pass { room, ..Pass::default() }));
+        Ok(Scratch(Self::new(self.0.base.clone(), overlay, mode)))
+    }
+}
+
+impl Scratch {
+    pub fn view(&self) -> ExecutorView {
+        self.0.clone()
+    }
+
+    pub fn end_transaction(&self) {
+        self.0.0.local.lock().overlay.revert_all();
+    }
+
+    /// The keys that were missed since the last that it gave, if they are at least so many and within
+    /// its room. They read as absent for the rest of the pass.
+    pub fn take_missed(&self, least: usize) -> Option<Vec<Key>> {
+        let Pass { missed, taken, room, .. } = &mut *self.pass();
+        let count = missed.keys.len();
+        (*taken + least..=*room)
+            .contains(&count)
+            .then(|| missed.keys[std::mem::replace(taken, count)..].to_vec())
+    }
+
+    /// Takes the keys that were missed from `room`.
+    pub fn end(self, room: &mut usize) -> Result<Pass> {
+        let (pass, most) = (std::mem::take(&mut *self.pass()), self.0.0.base.block_keys());
+        let refusal =
+            || Code::InvalidArgument.because(format!("a dry run fetches at most {most} keys"));
+        *room = room.checked_sub(pass.missed.keys.len()).ok_or_else(refusal)?;
+        Ok(pass)
+    }
+
+    fn pass(&self) -> MutexGuard<'_, Pass> {
+        let Mode::Dry(pass) = &self.0.0.mode else { unreachable!("it was made so") };
+        pass.lock()
+    }
 }
 
 impl Pass {
@@ -89,6 +139,9 @@ impl Pass {
     #[inline]
     pub fn read<V>(&mut self, key: Key, at_hand: Option<Option<V>>) -> Option<V> {
         self.reads += 1;
+        // An earlier transaction has gone without it, so the base's value may be out of date here,
+        // and would only lead to keys that nothing reads.
+        let at_hand = at_hand.filter(|_| self.taken == 0 || !self.missed.contains(&key));
         if at_hand.is_none() {
             self.missed_reads += 1;
             if self.missed.keys.len() <= self.room {

@@ -100,11 +100,15 @@ impl Index {
 }
 
 impl KeySet {
+    pub fn contains(&self, key: &Key) -> bool {
+        self.index.find(key.hash, |position| self.keys[position as usize] == *key).is_some()
+    }
+
     /// Whether it was new.
     pub fn add(&mut self, key: Key) -> bool {
-        let is_at = |position: u32| self.keys[position as usize] == key;
-        let is_new = self.index.find(key.hash, is_at).is_none();
+        let is_new = !self.contains(&key);
         if is_new {
+            let is_at = |position: u32| self.keys[position as usize] == key;
             self.index.set(key.hash, is_at, self.keys.len() as u32);
             self.keys.push(key);
         }

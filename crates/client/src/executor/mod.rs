@@ -19,6 +19,7 @@ mod lists;
 mod named_keys;
 mod overlay;
 mod parent;
+mod parts;
 mod proposals;
 mod submit;
 mod verifying;
@@ -26,6 +27,7 @@ mod writer;
 
 pub use base::Fetches;
 pub use key_list::KeyList;
+pub use parts::Parts;
 
 use crate::{Client, Fate, Publishes, ReplayableFork};
 use base::BaseReader;

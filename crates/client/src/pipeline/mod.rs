@@ -13,7 +13,7 @@ use crate::{
     attempts::{Attempt, Attempts},
     client::SERVER_LIST_LIFE,
     connection::{Call, Failure},
-    cut_off::{Break, until_cut_off},
+    cut_off::until_cut_off,
     interest::Interest,
     proto,
     refusals::{Refusals, Report},
@@ -130,6 +130,8 @@ pub(crate) struct Pipeline {
     acked: u64,
     unanswered: VecDeque<Unanswered>,
     unanswered_bytes: usize,
+    /// When the last timed response came. A request that queued behind it is timed from there.
+    last_timed: Instant,
     /// No job is started behind a commit or a seal until it is answered.
     commit: Option<Commit>,
     seal: Option<SentSeal>,
@@ -227,6 +229,7 @@ impl Pipeline {
             acked: 0,
             unanswered: VecDeque::new(),
             unanswered_bytes: 0,
+            last_timed: Instant::now(),
             commit: None,
             seal: None,
             proposal: proposal.clone(),
@@ -265,13 +268,15 @@ impl Pipeline {
             && self.unanswered.len() < WINDOW_REQUESTS
             && self.unanswered_bytes < WINDOW_BYTES;
         self.call.unanswered_bytes = self.unanswered.iter().map(|it| it.sent_bytes).sum();
+        let config = &self.client.cluster.dialer.config;
+        let borne_ms = config.resume_ms.max(config.liveness_ms);
         let job = match self.next_job.take_if(|_| has_room) {
             Some(job) => Some(job),
             None => tokio::select! {
                 biased;
                 job = self.jobs.recv(), if has_room => job,
                 response = self.call.expect(), if waiting => return self.take(response?).await,
-                why = until_cut_off(&self.client, &self.seat.0, Break::Long), if self.commit.is_some() => {
+                why = until_cut_off(&self.client, &self.seat.0, borne_ms), if self.commit.is_some() => {
                     return Ok(Some(End::Lost(why)));
                 }
             },
@@ -492,14 +497,15 @@ impl Pipeline {
         Ok(None)
     }
 
-    fn note_time(&self, response: &[u8]) {
+    fn note_time(&mut self, response: &[u8]) {
         let Some(request) = self.unanswered.front() else { return };
         let Ok(Some(timing)) = Response::decode_timing(response) else { return };
         let (cluster, now) = (&self.client.cluster, Instant::now());
+        let started = request.sent.max(std::mem::replace(&mut self.last_timed, now));
         if let Some((since, times)) = &mut *cluster.request_times.lock()
             && request.sent >= *since
         {
-            times.add(now - request.sent, &timing);
+            times.add(now - started, &timing);
         }
         if self.unanswered.len() == 1 && request.bytes + response.len() <= MOST_TRANSIT_BYTES {
             let transit =

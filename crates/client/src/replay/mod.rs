@@ -12,7 +12,7 @@ pub(crate) use seal::SealAhead;
 
 use crate::{
     Client, Fate, Fork, Publishes,
-    cut_off::{Break, until_cut_off},
+    cut_off::until_cut_off,
     pipeline::{became, publish},
 };
 use forkwood_proto::wire::CommitTerms;
@@ -538,11 +538,12 @@ impl ReplayableFork {
             }
             self.start_attempt(terms);
         };
+        let borne_ms = self.client.cluster.dialer.config.liveness_ms;
         let from_another = async {
             tokio::select! {
                 biased;
                 () = self.server_falls_silent() => {}
-                _ = until_cut_off(&self.client, &self.fork.0.link, Break::Brief) => {}
+                _ = until_cut_off(&self.client, &self.fork.0.link, borne_ms) => {}
             }
             match self.client.outcome(attempt).await {
                 Err(error)

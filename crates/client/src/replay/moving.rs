@@ -3,12 +3,17 @@
 //! A second fork is opened on another server while the first goes on answering. If it answers much
 //! sooner, it is given the changes so far. It takes over between two calls, once it lacks only those
 //! that were made meanwhile.
+//!
+//! A new client cannot yet tell what is sluggish, so its fork makes that comparison once anyway.
 
 use super::{ReplayableFork, record::apply};
 use crate::{Fork, servers::Link};
 use forkwood_trees::Op;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{
     sync::Notify,
     task::JoinHandle,
@@ -75,14 +80,19 @@ impl ReplayableFork {
     }
 
     fn start_standby(&mut self) {
-        if self.moving.tries == MOST_TRIES || !self.fork.0.link.is_sluggish() {
+        let is_sluggish = self.fork.0.link.is_sluggish();
+        let is_new = || self.client.cluster.usual_transit.lock().calls_for_a_comparison();
+        if self.moving.tries == MOST_TRIES || !(is_sluggish || self.moving.tries == 0 && is_new()) {
             return;
         }
         self.moving.tries += 1;
-        if self.client.known_links().len() < 2 {
-            return;
-        }
-        let (client, base, left) = (self.client.clone(), self.base.clone(), self.server());
+        let client = match is_sluggish {
+            true => (self.client.known_links().len() > 1).then(|| self.client.clone()),
+            false => (self.client.server_beside(&self.fork.0.link))
+                .map(|other| self.client.on(other.server.id)),
+        };
+        let Some(client) = client else { return };
+        let (base, left) = (self.base.clone(), self.server());
         let (record, fork) = (self.record.clone(), Arc::<Mutex<Option<Fork>>>::default());
         let (batches, ready) = (record.changes.len(), fork.clone());
         let (own, called) = (self.fork.0.link.clone(), Arc::<Notify>::default());
@@ -109,5 +119,5 @@ async fn is_quicker(other: &Fork, own: &Link, called: &Notify) -> Option<bool> {
         other.sizes().await.ok()?;
     }
     let others = other.0.link.transits.lock().mean_since(marks[1])?;
-    Some(own.transits.lock().compare(marks[0], others))
+    Some(own.transits.lock().compare(marks[0], others, Instant::now()))
 }

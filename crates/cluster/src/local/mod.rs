@@ -206,7 +206,12 @@ impl LocalCluster {
 
     /// [`Self::start`], with further arguments for `forkwood serve`.
     pub fn start_with(&self, id: ServerId, args: &[&std::ffi::OsStr]) -> Result<()> {
-        self.process(id).start(&self.program, self.detached, args)
+        self.start_as(&self.program, id, args)
+    }
+
+    /// [`Self::start_with`] another `forkwood` than the cluster's.
+    pub fn start_as(&self, program: &Path, id: ServerId, args: &[&std::ffi::OsStr]) -> Result<()> {
+        self.process(id).start(program, self.detached, args)
     }
 
     /// Waits until this server is caught up and can tell the tip, for as long as it makes progress.

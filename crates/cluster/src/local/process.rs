@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-const STOP_GRACE: Duration = Duration::from_secs(20);
+/// Longer than a server's default `stop_timeout_ms`.
+const STOP_GRACE: Duration = Duration::from_secs(30);
 const KILL_LIMIT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 5;
 

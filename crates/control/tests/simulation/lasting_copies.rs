@@ -164,3 +164,31 @@ fn a_drained_spare_is_the_last_choice_as_a_successor() {
     world.run_until(2 * HOUR, |world| !world.map.counts_on(id));
     assert!(world.in_use().contains(&other) && !world.in_use().contains(&drained));
 }
+
+#[test]
+fn a_restored_cluster_keeps_an_empty_holder_that_it_has_no_room_without() {
+    let (mut world, [id, ..]) = three_holders();
+    world.restore(world.map.clone(), world.chain.clone());
+    world.holder(id).disk = <_>::default();
+    world.run(MINUTE);
+    assert!(world.map.is_unassigned());
+    let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
+    assert!(refusal.message.contains("no room for 3 copies"), "{refusal}");
+    world.add_holder(world.holders[&id].site.zone.parse().unwrap());
+    world.run(MINUTE);
+    assert!(world.map.is_unassigned());
+    world.situation().check_may_retire(id).unwrap();
+}
+
+#[test]
+fn or_one_that_its_new_leader_has_yet_to_hear() {
+    let (mut world, [id, ..]) = three_holders();
+    let holders = world.map.holders.clone();
+    world.restore(world.map.clone(), world.chain.clone());
+    world.map.holders = holders;
+    world.stop(id, HOUR);
+    world.run(MINUTE);
+    assert!(world.map.is_unassigned());
+    let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
+    assert!(refusal.message.contains("no room for 3 copies"), "{refusal}");
+}

@@ -2,6 +2,7 @@
 
 mod chain;
 mod checks;
+mod growing;
 mod holder;
 mod lasting_copies;
 mod nemesis;

@@ -225,6 +225,7 @@ impl World {
             self.refused_commits += u64::from(!self.chain.commit(floor));
         }
         self.heartbeats.tick(STEP);
+        self.heartbeats.note_sizes(self.chain.sizes(self.chain.tip()));
         for id in (1..=self.chain.servers.len() + self.holders.len()).map(|id| ServerId(id as u64))
         {
             let server = self.chain.servers.get(id.0 as usize - 1).map(|it| it.down_until);

@@ -14,7 +14,7 @@ pub(crate) use keys::low_of;
 pub(crate) use multiproof::Groups;
 #[cfg(test)]
 pub(crate) use multiproof::MultiProof;
-pub(crate) use partial::{Nodes, PartialTree};
+pub(crate) use partial::{Nodes, PartialTree, digest_of_row};
 pub use past::Past;
 pub(crate) use pending::{Pending, Reading};
 pub(crate) use scattered::{Content, Want};

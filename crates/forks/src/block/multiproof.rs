@@ -2,11 +2,11 @@
 
 use super::Block;
 use forkwood_sched as sched;
+use forkwood_state::base::query::Query;
 use forkwood_state::record::{NodeAt, group_leaves, top_level};
 use forkwood_trees::multiproof::Shape;
-use forkwood_trees::{Field, Leaf, Result, TreeId};
+use forkwood_trees::{Field, Leaf, Result, TreeId, TreeKind};
 use itertools::Itertools;
-use std::ops::Range;
 use std::sync::Arc;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -49,15 +49,21 @@ impl Groups {
         Self { positions, leaves, hashes }
     }
 
-    /// Tells whether two servers have read the same for the groups in `span`.
-    pub(crate) fn digest(&self, span: Range<usize>) -> u64 {
-        let width = self.leaves.len() / self.positions.len().max(1);
-        let (mut hasher, leaves) = (Xxh3::new(), span.start * width..span.end * width);
-        for (leaf, hash) in self.leaves[leaves.clone()].iter().zip(&self.hashes[leaves]) {
+    /// Tells whether two servers have the same.
+    pub(crate) fn digest(&self) -> u64 {
+        let mut hasher = Xxh3::new();
+        for (leaf, hash) in self.leaves.iter().zip(&self.hashes) {
             let fields = [leaf.key, leaf.value, leaf.next_key, leaf.next_index.0.into(), *hash];
             hasher.update(fields.map(Field::to_bytes).as_flattened());
         }
         hasher.digest()
+    }
+
+    /// The leaf at `index`, whose group must be here.
+    pub(crate) fn leaf(&self, kind: TreeKind, index: u64) -> Leaf {
+        let width = group_leaves(kind);
+        let (leaves, _) = self.get(index / width as u64, width).expect("touched groups were read");
+        leaves[index as usize % width]
     }
 
     /// The `width` leaves of the group at `position`, and their hashes, if it is here.
@@ -68,6 +74,17 @@ impl Groups {
 }
 
 impl Block {
+    /// What a multiproof of the groups at `positions` needs of the holders.
+    pub(crate) fn paths_of(
+        &self,
+        tree: TreeId,
+        positions: Vec<u64>,
+    ) -> impl Iterator<Item = Query> {
+        let level = self.group_level(tree);
+        let path = move |group| self.forest.base.position_query(tree, group << level, true);
+        positions.into_iter().filter_map(path)
+    }
+
     /// Reads the groups at `positions`, which ascend.
     pub(crate) async fn read_groups(
         self: &Arc<Self>,

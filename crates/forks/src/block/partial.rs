@@ -13,6 +13,7 @@ use itertools::Itertools;
 use std::convert::Infallible;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const HASHES_PER_STEP: usize = 64;
 const MAX_HASHES_PER_JOB: usize = 1024;
@@ -27,6 +28,8 @@ pub struct PartialTree {
     /// From level 1 up, the positions on the groups' paths, and the hashes *beside* them. Each
     /// level is in ascending pieces. A peer leaves out the levels that every server has.
     rows: Vec<Vec<Nodes>>,
+    /// Of its groups and then of each row, from before they were hashed. Only if that was here.
+    digests: Vec<u64>,
 }
 
 impl MultiProof {
@@ -44,6 +47,9 @@ impl MultiProof {
         if !is_well_formed {
             return None;
         }
+        let mut digests = vec![0_u64; usize::from(top).max(1)];
+        let of_groups = groups.clone();
+        let of_groups = sched::run_by_cost(positions.len(), move || of_groups.digest()).await;
         let indices = positions.iter().flat_map(|group| group << lowest..(group + 1) << lowest);
         let mut below: Vec<u64> = indices.collect();
         let siblings = sched::run_by_cost(4 * positions.len(), {
@@ -73,7 +79,10 @@ impl MultiProof {
             (below, hashes) = Default::default();
             rows.resize_with(usize::from(level + height), Vec::new);
             for (pieces, (positions, tops)) in climbed {
-                rows[level.into()..].iter_mut().zip(pieces).for_each(|(row, it)| row.push(it));
+                for (at, (piece, digest)) in (usize::from(level)..).zip(pieces) {
+                    rows[at].push(piece);
+                    digests[at] = digests[at].wrapping_add(digest);
+                }
                 below.extend(positions);
                 hashes.extend(tops);
             }
@@ -81,8 +90,10 @@ impl MultiProof {
         assert_eq!(below, [0], "the paths of a multiproof meet at its top");
         // The groups have the leaves' hashes.
         rows.remove(0);
+        digests[0] = of_groups;
         let root = hasher.lift(hashes[0], top, hasher.height());
-        (root == block.header.trees[tree.at()].root).then_some(PartialTree { groups, size, rows })
+        let proved = PartialTree { groups, size, rows, digests };
+        (root == block.header.trees[tree.at()].root).then_some(proved)
     }
 }
 
@@ -113,30 +124,39 @@ fn cut_into_subtrees(positions: &[u64], most_height: u8) -> (u8, Vec<Range<usize
     (height, runs)
 }
 
-/// Hashes whole subtrees through `levels`. Gives a piece of each row, and the nodes above the last.
+/// The digest of a row's hashes, each with the position that it is beside. Those of pieces add up.
+pub(crate) fn digest_of_row<'a>(row: impl Iterator<Item = (u64, &'a Field)>) -> u64 {
+    row.map(|(at, hash)| xxh3_64_with_seed(hash.as_bytes(), at)).fold(0, u64::wrapping_add)
+}
+
+/// Hashes whole subtrees through `levels`. Gives a piece of each row with its digest, and the nodes
+/// above the last.
 async fn climb(
     hasher: &TreeHasher,
     (mut positions, mut hashes): Nodes,
     levels: Range<u8>,
     siblings: &[Nodes],
-) -> (Vec<Nodes>, Nodes) {
+) -> (Vec<(Nodes, u64)>, Nodes) {
     let (mut rows, mut time_slice) = (Vec::with_capacity(levels.len()), TimeSlice::new());
     for level in levels {
         let (beside, siblings) = &siblings[usize::from(level)];
         let first = beside.partition_point(|position| *position < positions[0] & !1);
         let siblings = siblings[first..].iter().take(positions.len()).copied().collect();
         let row = Row::pair_up(&positions, &hashes, siblings, hasher.zero(level));
+        let beside = || {
+            let families = positions.chunk_by(|a, b| a >> 1 == b >> 1).zip(&row.pairs);
+            families.flat_map(|(family, pair)| {
+                family.iter().map(move |&position| (position, &pair[(position & 1 ^ 1) as usize]))
+            })
+        };
+        let (digest, mut kept) = (digest_of_row(beside()), Vec::with_capacity(positions.len()));
+        kept.extend(beside().map(|(_, hash)| *hash));
         hashes.clear();
         for pairs in row.pairs.chunks(HASHES_PER_STEP) {
             time_slice.yield_if_due().await;
             hashes.extend(hasher.nodes(pairs));
         }
-        let families = positions.chunk_by(|a, b| a >> 1 == b >> 1).zip(&row.pairs);
-        let mut beside = Vec::with_capacity(positions.len());
-        for (family, pair) in families {
-            beside.extend(family.iter().map(|position| pair[(position & 1 ^ 1) as usize]));
-        }
-        rows.push((std::mem::replace(&mut positions, row.parents), beside));
+        rows.push(((std::mem::replace(&mut positions, row.parents), kept), digest));
     }
     (rows, (positions, hashes))
 }
@@ -155,7 +175,7 @@ impl PartialTree {
             rows.resize_with(levels.len(), Vec::new);
             rows.iter_mut().zip(levels).for_each(|(row, piece)| row.push(piece));
         }
-        Self { groups: groups.into(), size, rows }
+        Self { groups: groups.into(), size, rows, digests: Vec::new() }
     }
 
     /// Adds what is `known` of the same tree of the same block.
@@ -172,8 +192,14 @@ impl PartialTree {
             groups: Arc::new(self.groups.union(&known.groups)),
             size: self.size,
             rows: self.rows.iter().zip(&known.rows).map(union).collect(),
+            digests: Vec::new(),
         })
         .await
+    }
+
+    /// The digest of its groups and of its rows below `level`, as they were before they were hashed.
+    pub(crate) fn digest_below(&self, level: u8) -> u64 {
+        self.digests[..level.into()].iter().copied().fold(0, u64::wrapping_add)
     }
 
     /// The lowest level of which it has nothing.

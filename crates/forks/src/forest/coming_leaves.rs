@@ -5,6 +5,7 @@
 
 use forkwood_sched as sched;
 use forkwood_trees::{Field, Leaf, Parent, TreeId};
+use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
@@ -37,8 +38,20 @@ impl LowLeaves {
     }
 }
 
-/// Gives one for each tree, once they have been proved. They last until it is dropped.
-pub(crate) type Bringer = watch::Sender<Option<Vec<Arc<LowLeaves>>>>;
+/// What a block has brought so far, for each tree. That lasts until it is dropped.
+#[derive(Default)]
+pub(crate) struct Bringer {
+    /// The [`fingerprint`]s of the keys that it writes, ascending. They come first, with its steps.
+    pub written: watch::Sender<Option<Vec<Arc<[u32]>>>>,
+    /// Set once they have been proved.
+    pub leaves: watch::Sender<Option<Vec<Arc<LowLeaves>>>>,
+}
+
+/// What one list waits for. Each is `None` if the block fails to bring it in time.
+pub(crate) struct Awaited {
+    pub written: BoxFuture<'static, Option<Arc<[u32]>>>,
+    pub leaves: BoxFuture<'static, Option<Arc<LowLeaves>>>,
+}
 
 #[derive(Default)]
 pub(crate) struct ComingLeaves(Mutex<Vec<Coming>>);
@@ -49,7 +62,7 @@ struct Coming {
     samples: Vec<FxHashSet<u32>>,
     /// How long a list waits.
     limit: Duration,
-    leaves: std::sync::Weak<Bringer>,
+    bringer: std::sync::Weak<Bringer>,
 }
 
 pub(crate) fn fingerprint(key: &Field) -> u32 {
@@ -60,29 +73,37 @@ impl ComingLeaves {
     pub fn expect(&self, base: Parent, samples: &[Vec<u32>], limit: Duration) -> Arc<Bringer> {
         let samples = samples.iter().map(|tree| tree.iter().copied().collect()).collect();
         let (bringer, mut all) = (Arc::default(), self.0.lock());
-        all.retain(|it| it.leaves.strong_count() > 0);
-        all.push(Coming { base, samples, limit, leaves: Arc::downgrade(&bringer) });
+        all.retain(|it| it.bringer.strong_count() > 0);
+        all.push(Coming { base, samples, limit, bringer: Arc::downgrade(&bringer) });
         bringer
     }
 
-    /// Waits for the leaves of a block on `base` that writes some of `keys`, if any is coming.
-    pub async fn likely_for(
-        &self,
-        base: Parent,
-        tree: TreeId,
-        keys: &[Field],
-    ) -> Option<Arc<LowLeaves>> {
-        let (mut leaves, limit) = {
-            let all = self.0.lock();
-            let has_any = |samples: &FxHashSet<u32>| {
-                keys.iter().any(|key| samples.contains(&fingerprint(key)))
-            };
-            let mut likely = all
-                .iter()
-                .filter(|it| it.base == base && it.samples.get(tree.at()).is_some_and(has_any));
-            likely.find_map(|it| Some((it.leaves.upgrade()?.subscribe(), it.limit)))?
-        };
-        let brought = sched::timeout(limit, leaves.wait_for(Option::is_some)).await?.ok()?;
-        brought.as_ref()?.get(tree.at()).cloned()
+    /// What a block on `base` that writes some of `keys` brings, if any is coming.
+    pub fn likely_for(&self, base: Parent, tree: TreeId, keys: &[Field]) -> Option<Awaited> {
+        let has_any =
+            |samples: &FxHashSet<u32>| keys.iter().any(|key| samples.contains(&fingerprint(key)));
+        let all = self.0.lock();
+        let mut likely = all
+            .iter()
+            .filter(|it| it.base == base && it.samples.get(tree.at()).is_some_and(has_any));
+        let (bringer, limit) = likely.find_map(|it| Some((it.bringer.upgrade()?, it.limit)))?;
+        let written = of_tree(bringer.written.subscribe(), tree, limit).boxed();
+        Some(Awaited { written, leaves: of_tree(bringer.leaves.subscribe(), tree, limit).boxed() })
     }
+}
+
+async fn of_tree<T: Clone>(
+    mut trees: watch::Receiver<Option<Vec<T>>>,
+    tree: TreeId,
+    limit: Duration,
+) -> Option<T> {
+    let brought = sched::timeout(limit, trees.wait_for(Option::is_some)).await?.ok()?;
+    brought.as_ref()?.get(tree.at()).cloned()
+}
+
+/// For [`Bringer::written`].
+pub(crate) fn fingerprints<'a>(keys: impl Iterator<Item = &'a Field>) -> Arc<[u32]> {
+    let mut all = Vec::from_iter(keys.map(fingerprint));
+    all.sort_unstable();
+    all.into()
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::sync::{Semaphore, SemaphorePermit, SetOnce};
+use tokio::sync::{Semaphore, SemaphorePermit, SetOnce, watch};
 use tokio::time::Instant;
 
 /// A few slots.
@@ -25,7 +25,7 @@ pub struct BatchId {
 
 pub struct Batch {
     pub(crate) added: Instant,
-    /// Set when the first look-up starts, or the first witness.
+    /// Set when they are published, or the first look-up or witness starts.
     pub(crate) keys: SetOnce<Arc<[Field]>>,
     /// The look-up under way, with the number of its keys.
     pub(crate) look_up: SingleFlight<usize>,
@@ -36,6 +36,8 @@ pub struct Batch {
 pub struct SharedBatches {
     kept: Mutex<Kept>,
     passed_bytes: Semaphore,
+    /// The block for which a list was last named.
+    asked_at: watch::Sender<Option<Parent>>,
 }
 
 #[derive(Default)]
@@ -63,7 +65,17 @@ impl SharedBatches {
     pub(crate) fn new(budget_bytes: u64) -> Self {
         let budget_bytes = budget_bytes as usize;
         let kept = Kept { budget_bytes, ..Kept::default() };
-        Self { kept: kept.into(), passed_bytes: Semaphore::new(budget_bytes) }
+        let passed_bytes = Semaphore::new(budget_bytes);
+        Self { kept: kept.into(), passed_bytes, asked_at: <_>::default() }
+    }
+
+    pub(crate) fn note_asked_at(&self, block: Parent) {
+        self.asked_at.send_if_modified(|last| last.replace(block) != Some(block));
+    }
+
+    /// It may miss a block if another is asked for right behind it.
+    pub(crate) async fn until_asked_at(&self, block: Parent) {
+        _ = self.asked_at.subscribe().wait_for(|last| *last == Some(block)).await;
     }
 
     /// Changes the budget, as far as the passed lists that are in use allow.

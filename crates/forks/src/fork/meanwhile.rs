@@ -2,18 +2,20 @@
 //!
 //! The request has named its paths and roots by then. Of their hashes, only those above the low
 //! leaves of its own write need the round, and each of those needs only one holder's reply.
+//! A tree that it does not ask about is hashed [`Behind`] it, for a later request.
 //! `journal/hashing-in-the-round.md` and `journal/reply-by-reply.md` have the numbers.
 
 use super::state::{State, as_read};
 use super::together::Span;
 use crate::owner::Owner;
-use crate::trail::{Cursor, Scout, TrailedBlock};
+use crate::trail::{Behind, Cursor, Scout, TrailedBlock};
 use crate::view::View;
 use forkwood_sched::{self as sched, Phase};
 use forkwood_state::base::query::{Query, Wanted};
 use forkwood_trees::{Answer, Field, Item, Op, Read, Result, TreeId, TreeKind, Write};
 use futures::future::{join, join_all};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use std::future::poll_fn;
 use std::ops::RangeInclusive;
 use std::pin::pin;
@@ -27,11 +29,18 @@ const MAX_APPENDED: usize = 16_384;
 /// Fewer keys are not worth waking up for each reply, and more keep every core busy anyway.
 const SCOUTED_KEYS: RangeInclusive<usize> = 8..=256;
 
+/// The trees whose last write can wait to be hashed until the fork's next round is out.
+pub(super) type LeftToRound = SmallVec<[TreeId; 4]>;
+
 /// The work for one request. Keep it until that has run, since it keeps the hashed points alive.
 struct Meanwhile<'a> {
     block: Arc<TrailedBlock>,
     /// Copies that hash what the fork wrote before this request.
     earlier: Vec<Cursor>,
+    /// By tree.
+    behind: Vec<Behind>,
+    /// Whether the request has had to wait for its round.
+    has_waited: bool,
     appends: Vec<Append<'a>>,
     keyed: Vec<Keyed<'a>>,
     /// The copies that have taken some of the write's steps.
@@ -53,6 +62,8 @@ struct Keyed<'a> {
     start: Cursor,
     items: &'a [Item],
     is_hashed: bool,
+    /// Whether the point before it is hashed in any case, for this request or for a later one.
+    keeps_up: bool,
 }
 
 /// The keys whose low leaves have come and are not yet seen to.
@@ -109,8 +120,9 @@ impl<'a> Meanwhile<'a> {
                 continue;
             }
             // The nodes beside the tree's end come with the round, so asking would make a second.
-            let is_hashed = reads.iter().filter_map(as_read).any(|read| hashes(read, tree))
-                && view.beside_end(tree).is_none();
+            let can_hash = view.beside_end(tree).is_none();
+            let is_hashed =
+                can_hash && reads.iter().filter_map(as_read).any(|read| hashes(read, tree));
             let lists = write.into_iter().flat_map(|write| &write.trees);
             let mut lists = lists.filter(|(its, items)| *its == tree && !items.is_empty());
             let View { block, cursors, .. } = view;
@@ -129,7 +141,9 @@ impl<'a> Meanwhile<'a> {
                         && are_steps(items)
                         && cursor.will_look_up(block, items);
                     if is_scouted {
-                        keyed.push(Keyed { start: cursor.without_hashes(), items, is_hashed });
+                        let keeps_up = is_hashed || (can_hash && cursor.has_hashed());
+                        let start = cursor.without_hashes();
+                        keyed.push(Keyed { start, items, is_hashed, keeps_up });
                     }
                     if is_hashed && (is_scouted || cursor.unhashed_changes() >= WORTH_HASHING_FIRST)
                     {
@@ -146,7 +160,19 @@ impl<'a> Meanwhile<'a> {
         let has_work = !(earlier.is_empty() && appends.is_empty() && keyed.is_empty());
         has_work.then(|| {
             let (block, scouts) = (view.block.clone(), Vec::new());
-            Box::new(Self { block, earlier, appends, keyed, scouts, write_at, idle_cores })
+            state.behind.resize_with(view.cursors.len(), Behind::default);
+            let (behind, has_waited) = (state.behind.clone(), false);
+            Box::new(Self {
+                block,
+                earlier,
+                behind,
+                has_waited,
+                appends,
+                keyed,
+                scouts,
+                write_at,
+                idle_cores,
+            })
         })
     }
 
@@ -169,6 +195,8 @@ impl<'a> Meanwhile<'a> {
     async fn work(&mut self, arrivals: &Arrivals) {
         // The tasks that send the round wait for this thread.
         tokio::task::yield_now().await;
+        self.has_waited = true;
+        self.earlier.iter_mut().for_each(|copy| copy.take_over(&self.behind[copy.tree.at()]));
         let mut to_hash = Vec::from_iter(&mut self.earlier);
         for Append { scout, items, is_hashed } in &mut self.appends {
             if scout.extend(&self.block, items).await.is_ok() && *is_hashed {
@@ -176,6 +204,9 @@ impl<'a> Meanwhile<'a> {
             }
         }
         _ = Cursor::hash_all(to_hash, &self.block).await;
+        for Keyed { start, .. } in self.keyed.iter().filter(|it| it.keeps_up && !it.is_hashed) {
+            start.hash_behind(&self.block.bare, &self.behind[start.tree.at()]);
+        }
         self.scouts.extend(self.appends.drain(..).map(|append| append.scout));
         // With all replies at hand the request is quicker by itself, since it hashes in place.
         if !arrivals.0.lock().is_round_over {
@@ -187,7 +218,7 @@ impl<'a> Meanwhile<'a> {
 
     /// Takes the steps of one list, unless the round ends without some of their low leaves.
     async fn follow_replies(&self, list: &Keyed<'_>, arrivals: &Arrivals) -> Option<Cursor> {
-        let (Keyed { start, items, is_hashed }, block) = (list, &self.block.bare);
+        let (Keyed { start, items, is_hashed, .. }, block) = (list, &self.block.bare);
         let is_before = |it: &&Cursor| *is_hashed && it.tree == start.tree && it.is_hashed();
         let before = self.earlier.iter().find(is_before);
         let mut scout = Scout::new(before.unwrap_or(start).clone(), items);
@@ -201,6 +232,12 @@ impl<'a> Meanwhile<'a> {
             _ = scout.hash(block, (self.idle_cores)()).await;
         }
         Some(scout.into_cursor())
+    }
+
+    /// The fork's next request is likely to be like this one.
+    fn left_to_round(&self) -> LeftToRound {
+        let lists = self.keyed.iter().filter(|list| list.keeps_up && self.has_waited);
+        lists.map(|list| list.start.tree).collect()
     }
 
     /// Call it before the request runs.
@@ -259,13 +296,13 @@ impl State {
         &mut self,
         ops: &[Op],
         answers: &mut Vec<Result<Answer>>,
-    ) -> Result<()> {
+    ) -> Result<LeftToRound> {
         let (done, stretch) = (answers.len(), &ops[answers.len()..]);
         let has_rounds = !self.view.block.forest.base.searches_alone();
         let meanwhile = has_rounds.then(|| Meanwhile::of(self, stretch, sched::idle_cores));
         let Some(mut meanwhile) = meanwhile.flatten() else {
             let _at_hand = self.prefetch(stretch, None).await;
-            return self.run(ops, answers).await;
+            return self.run(ops, answers).await.map(|()| LeftToRound::new());
         };
         let arrivals = Arrivals::default();
         let note = |query: &Query| arrivals.note(query);
@@ -274,12 +311,20 @@ impl State {
         meanwhile.hand_back(self);
         self.run(ops, answers).await?;
         meanwhile.charge_if_refused(self, &answers[done..]);
+        let left_to_round = meanwhile.left_to_round();
         if !meanwhile.keyed.is_empty() {
             // The answers need not wait for the replies and the replaced nodes to be freed.
             let spent = (at_hand, meanwhile.earlier);
             sched::spawn(async move { drop(spent) });
         }
-        Ok(())
+        Ok(left_to_round)
+    }
+
+    /// Call it after a request. Work that starts now delays a client on this machine, which the
+    /// kernel tends to wake on the core that has answered it. So what can wait for a round does.
+    pub(super) fn hash_early(&self, left_to_round: LeftToRound) {
+        let cursors = self.view.cursors.iter().filter(|it| !left_to_round.contains(&it.tree));
+        cursors.for_each(|cursor| cursor.hash_early(&self.view.block));
     }
 }
 

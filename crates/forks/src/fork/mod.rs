@@ -79,6 +79,12 @@ impl Fork {
         set
     }
 
+    /// Says that the fork only checks others' blocks, whatever its owner may do. Like a reader's, it
+    /// then waits for a published block that it retraces. Call it after [`Self::set_owner`].
+    pub fn expect_no_building(&mut self) {
+        self.watcher.with_state(State::expect_no_building);
+    }
+
     /// Says that a builder reads for this fork on that `share`, also at its base. On a spread state,
     /// long lists of values then bring what writes to their keys would have to fetch.
     pub fn expect_reads_on(&mut self, share: &Share) {
@@ -142,11 +148,13 @@ impl Fork {
             let ran = async {
                 let mut state = state?;
                 state.retraced.clear();
+                let mut left_to_round = <_>::default();
                 for stretch in stretches(&ops) {
-                    state.run_stretch(&ops[..answers.len() + stretch.len()], &mut answers).await?;
+                    let ops = &ops[..answers.len() + stretch.len()];
+                    left_to_round = state.run_stretch(ops, &mut answers).await?;
                 }
                 state.count_down_foreseen();
-                state.view.cursors.iter().for_each(|cursor| cursor.hash_early(&state.view.block));
+                state.hash_early(left_to_round);
                 Ok(state)
             };
             (ran.await, answers)

@@ -7,7 +7,7 @@ use crate::forest::charge::Charge;
 use crate::owner::Owner;
 use crate::proposal::{Proposals, Sealed};
 use crate::publish::{Patience, Publications, PublishedCopy, check_size};
-use crate::trail::{Cursor, Holding, UndoneHashes};
+use crate::trail::{Behind, Cursor, Holding, UndoneHashes};
 use crate::view::{Arrived, Deferred, Fetching, LookAhead, MAX_CHANGES, View};
 use crate::weight::Weight;
 use bytes::Bytes;
@@ -35,6 +35,8 @@ pub(super) struct State {
     /// The coming requests that have been looked ahead to, from the next on.
     pub foreseen: VecDeque<Foreseen>,
     checkpoints: Vec<Checkpoint>,
+    /// By tree, once it has worked during a round.
+    pub behind: Vec<Behind>,
     /// One for each tree during a run of reverts. They fit no cursor that has moved on since.
     undone_hashes: Vec<UndoneHashes>,
     /// The memory of writes that were reverted or refused, and that the trails keep for as long as
@@ -101,6 +103,7 @@ impl State {
             patience: Patience::default(),
             foreseen: VecDeque::new(),
             checkpoints: Vec::new(),
+            behind: Vec::new(),
             undone_hashes: Vec::new(),
             undone_bytes: 0,
             owner: Owner::default(),
@@ -121,6 +124,10 @@ impl State {
         self.patience = Patience::of(&owner);
         self.owner = owner;
         Ok(())
+    }
+
+    pub fn expect_no_building(&mut self) {
+        self.patience = Patience::of(&Owner::anyone());
     }
 
     /// Renews the lease on the proposal that the fork builds on, as every use of the fork does.
@@ -367,8 +374,10 @@ impl State {
         let View { block, cursors, .. } = &self.view;
         let is_retraced = cursors.iter().all(Cursor::is_on_proved_segment);
         let published = || block.forest.drafts.find(block.name(), &trees).filter(|_| is_retraced);
+        // A peer's layer has leaves that hash to these roots, which says nothing of this trail.
+        let own = self.drafting.upgrade().filter(|it| is_retraced || !it.is_of_a_peer());
         // A proof that could not read a record may be able to now.
-        if let Some(started) = self.drafting.upgrade().or_else(published)
+        if let Some(started) = own.or_else(published)
             && let Some(draft) = started.wait().await
             && draft.is_proved
         {
@@ -393,6 +402,9 @@ impl State {
     fn go_back(&mut self, cursors: Vec<Cursor>) {
         let before = self.view.bytes();
         self.view.cursors = cursors;
+        // Nobody would be charged for what was hashed past them.
+        let pairs = self.view.cursors.iter_mut().zip(self.behind.drain(..));
+        pairs.for_each(|(cursor, behind)| cursor.take_over(&behind));
         let undone = self.undone_bytes + before.saturating_sub(self.view.bytes());
         let kept = self.view.cursors.iter().map(Cursor::bytes_left_behind).sum();
         self.undone_bytes = undone.min(kept);

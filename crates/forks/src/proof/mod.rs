@@ -6,7 +6,7 @@
 
 mod claim;
 
-pub(crate) use claim::Claim;
+pub(crate) use claim::{Checked, Claim, share_count, shares};
 
 use crate::adopt::TreeChange;
 use crate::block::{Block, Groups, PartialTree};
@@ -95,6 +95,25 @@ pub(crate) async fn prove_trail(
     }
 }
 
+impl Block {
+    /// Reads the siblings of `groups`, and hashes them to the root. If they do not give it, the store
+    /// is told to look for the damage.
+    pub(crate) async fn prove_groups(
+        self: &Arc<Self>,
+        tree: TreeId,
+        groups: Arc<Groups>,
+    ) -> Result<Option<PartialTree>> {
+        let proved = self.read_multiproof(tree, groups.clone()).await?.verify(self, tree).await;
+        if proved.is_none() {
+            // A fold under the reads is no damage.
+            self.if_still_valid(Ok(()))?;
+            let number = self.ground().header.number;
+            self.forest.base.proof_failed(number, tree, groups.positions.clone());
+        }
+        Ok(proved)
+    }
+}
+
 impl TrailedBlock {
     /// Ends the forks of this block, drops all that was worked out from its records, and has the
     /// store look for the damage on the paths of `groups`.
@@ -110,8 +129,8 @@ impl TrailedBlock {
         tracing::error!("{message}; the forks of that block are lost");
         forest.group_hashes.load().clear();
         forest.base.proof_failed(number, tree, groups);
-        self.trails[tree.at()].discard();
         forest.proofs_failed.fetch_add(1, Relaxed);
+        self.trails[tree.at()].discard();
         Code::Corrupt.because(message)
     }
 }

@@ -1,7 +1,10 @@
 //! A record may be stale when a fork reads it and sound again when the proof does. Sibling blocks
 //! stand for the two moments.
 
+use super::{Claim, shares};
+use crate::adopt::TreeChange;
 use crate::block::{Block, MultiProof};
+use crate::digests::Digests;
 use crate::testing::TestChain;
 use crate::view::View;
 use forkwood_state::options::Options;
@@ -115,6 +118,63 @@ async fn a_large_multiproof_has_the_block_s_nodes_and_a_change_anywhere_is_refus
             Arc::make_mut(&mut with_sibling.siblings)[sound.siblings.len() * tenth / 10] = 1.into();
             assert!(with_leaf.verify(&block, TREE).await.is_none());
             assert!(with_sibling.verify(&block, TREE).await.is_none());
+        }
+    }
+}
+
+/// Updates, one that changes nothing, new keys and padding.
+async fn scattered_block(chain: &TestChain) -> View {
+    let mut view = chain.start.clone();
+    view.write(&set((0..600).map(|n| (10 * n, 7))).into()).await.unwrap();
+    let mut view = chain.commit(&chain.start, view).await;
+    let keys = |first: u64| (first..first + 200).map(Field::from_noise);
+    let padded = keys(0).chain([Field::ZERO; 70]).chain(keys(200));
+    let slots = (0..600).step_by(7).map(|n| (10 * n + n % 2, 7 + n % 3));
+    let write = set(slots).with(TreeId::NULLIFIERS, padded).with(TreeId::NOTES, keys(400));
+    view.write(&write.into()).await.unwrap();
+    view
+}
+
+#[tokio::test]
+async fn the_checks_of_any_number_of_shares_find_the_very_layer_that_the_origin_makes() {
+    let chain = TestChain::seeded(20_000, Options::default());
+    let mut view = scattered_block(&chain).await;
+    let (trees, block) = (view.roots().await.unwrap(), &view.block);
+    for count in [1, 2, 7, 60, 900] {
+        let claims = shares(block, &view.cursors, count).await.concat();
+        for (cursor, &state) in view.cursors.iter().zip(&trees) {
+            let (mut starts, mut found) = (Vec::new(), Vec::<Digests>::new());
+            for claim in claims.iter().filter(|claim| claim.tree == cursor.tree) {
+                starts.push(claim.leaves[0].0);
+                found.push(claim.check(block, state).await.unwrap().unwrap().digests);
+            }
+            let old = cursor.read_touched(block, None).await.unwrap().read;
+            let change = TreeChange::new(block, cursor, state, old).await;
+            assert_eq!(change.body_of_claims(starts, state, None).await.1, found, "{count} shares");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_claim_with_any_leaf_border_or_root_changed_is_refused() {
+    let chain = TestChain::seeded(20_000, Options::default());
+    let mut view = scattered_block(&chain).await;
+    let (trees, wrong) = (view.roots().await.unwrap(), Field::from(12_345));
+    for sound in shares(&view.block, &view.cursors, 5).await.concat() {
+        let state = trees[sound.tree.at()];
+        let holds =
+            async |claim: &Claim, state| claim.check(&view.block, state).await.unwrap().is_some();
+        assert!(holds(&sound, state).await);
+        assert!(!holds(&sound, forkwood_trees::TreeState { root: wrong, ..state }).await);
+        for at in 0..sound.borders.len() {
+            let mut claim = sound.clone();
+            claim.borders[at].1 = wrong;
+            assert!(!holds(&claim, state).await);
+        }
+        for at in (0..sound.leaves.len()).step_by(31) {
+            let mut claim = sound.clone();
+            claim.leaves[at].1.key = wrong;
+            assert!(!holds(&claim, state).await);
         }
     }
 }

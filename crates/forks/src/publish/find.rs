@@ -54,7 +54,11 @@ impl Publications {
             on_base.rfind(|it| it.announcement.trees == trees)?.clone()
         };
         if let Some(steps) = &publication.steps {
-            return steps.wait().await.ok().map(Writes::Encoded);
+            let steps = match &publication.source {
+                Source::Here(_) => steps.wait().await,
+                Source::Elsewhere(transfer) => transfer.while_origin_answers(steps.wait()).await,
+            };
+            return steps.ok().map(Writes::Encoded);
         }
         let (mut view, ends) = (base.clone(), publication.ends.borrow().clone());
         let is_whole = matches!(publication.source, Source::Here(_)) && !ends.is_empty();

@@ -44,7 +44,7 @@ pub(crate) struct Patience {
 
 impl Patience {
     /// Only readers have any. Builders draw on one pool, so a rival's block may start with the very
-    /// steps of the published one, and nothing tells it from a validator that may commit.
+    /// steps of the published one, and only its word tells a validator that may commit from it.
     pub fn of(owner: &Owner) -> Self {
         let left = if owner.publisher().is_none() { READERS_PATIENCE } else { Duration::ZERO };
         Self { left, among: None }
@@ -141,6 +141,9 @@ impl Publications {
                 // A fork that writes a little at a time does so to read paths in between.
                 publication.is_to_be_hashed.store(true, Relaxed);
             }
+            if has_room_for(view, writes.clone(), &publication.stage.borrow()) {
+                return;
+            }
             let running = if is_open { None } else { self.run_for(view, &publication) };
             if !is_long && !is_patient {
                 return;
@@ -157,6 +160,13 @@ impl Publications {
                     until_open(view, &publication, &running, is_long).await;
                 }
                 is_retraced
+            };
+            let mut stage = publication.stage.subscribe();
+            let waiting = async {
+                tokio::select! {
+                    is_retraced = waiting => is_retraced,
+                    Ok(_) = stage.wait_for(|ends| has_room_for(view, writes.clone(), ends)) => true,
+                }
             };
             let is_retraced =
                 if is_long { Some(waiting.await) } else { patience.spend(waiting).await };
@@ -197,6 +207,10 @@ impl Publications {
         drop(live);
         let judge = |publication: Arc<Publication>| {
             let samples = sketch::matches(&publication.announcement.sketch, view, writes.clone());
+            // A fork that went past the end of a stage would have to find its own way.
+            let is_on_stage = !publication.stage.borrow().is_empty()
+                && view.cursors.iter().any(Cursor::is_on_published);
+            let samples = samples.max(is_on_stage.into());
             let is_long = samples * STEPS_PER_SAMPLE >= KEYS_WORTH_WAITING_FOR;
             let is_open = samples > 0 && is_open_to(view, &publication.ends.borrow(), is_long);
             (samples > 0).then_some(Likely { publication, samples, is_long, is_open })
@@ -250,4 +264,18 @@ fn is_coming(publication: &Publication) -> bool {
 fn is_open_to(view: &View, ends: &[Cursor], is_long: bool) -> bool {
     let is_open = |end: &Cursor| !is_long || end.is_on_proved_segment() || end.is_hashed();
     view.block.forest.trees().all(|tree| ends.iter().any(|end| end.tree == tree && is_open(end)))
+}
+
+/// Whether the stage with these `ends` goes as far as `writes`, if they retrace it.
+fn has_room_for<'a>(
+    view: &View,
+    writes: impl Iterator<Item = &'a Write> + Clone,
+    ends: &[Cursor],
+) -> bool {
+    let fits = |(cursor, end): (&Cursor, &Cursor)| {
+        let lists = writes.clone().flat_map(|write| &write.trees).filter(|it| it.0 == cursor.tree);
+        let steps = lists.map(|(_, items)| items.len()).sum::<usize>();
+        cursor.step_count(&view.block) + steps <= end.step_count(&view.block)
+    };
+    !ends.is_empty() && view.cursors.iter().zip(ends).all(fits)
 }

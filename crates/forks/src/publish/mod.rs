@@ -2,14 +2,14 @@
 //!
 //! The builder's server, the *origin*, opens a copy of the fork's trails to every fork, starts their
 //! proof, and announces them. A server with a whole base fetches the steps, and runs and hashes them
-//! from its own disk. On a spread base the relays each check a share of the proof, and a server
+//! from its own disk. On a spread base the relays each hash a share of the block again, and a server
 //! does only as much as its forks have lately needed:
 //!
 //! | Its forks | It fetches, besides the steps | It hashes |
 //! |---|---|---|
 //! | Retrace no published block | The layer | Nothing |
-//! | Ask only for a block's last roots | That, the leaves that the steps change, and the verdict | Nothing |
-//! | Ask for paths, or build on the block | The proved groups and siblings | The new roots |
+//! | Ask only for a block's last roots | That, and the leaves that the steps change | Nothing |
+//! | Ask for paths, or build on the block | The opening: proved groups and siblings | The new roots |
 //!
 //! All of this runs at the publisher's expense, and a publication that is lost changes no answer.
 
@@ -20,10 +20,13 @@ mod copies;
 mod extension;
 mod find;
 mod follow;
+mod laggards;
 mod layer;
 mod mirrors;
+mod opening;
 mod origin;
 mod payload;
+mod proving;
 mod receive;
 mod room;
 mod run;
@@ -87,6 +90,7 @@ pub struct Publications {
     pub runs: Arc<AtomicU64>,
     /// How many there was no memory for.
     pub refusals: AtomicU64,
+    laggards: Arc<laggards::Laggards>,
     times: Totals,
 }
 
@@ -101,7 +105,9 @@ struct Publication {
     new_steps: OnceLock<Encoded>,
     /// The ends of its open segments, which keep them alive. They are hashed once `is_checked`.
     ends: watch::Sender<Vec<Cursor>>,
-    /// Whether those have been proved here, or have been found to give the announced roots.
+    /// The ends of the last stage of its opening that is open here, until it has `ends`.
+    stage: watch::Sender<Vec<Cursor>>,
+    /// Whether `ends` have been proved here, or have been found to give the announced roots.
     is_checked: watch::Sender<bool>,
     /// Has a clone for each reader's fork that seemed to retrace it before it was open.
     early_readers: Arc<()>,
@@ -144,6 +150,7 @@ impl Publication {
             steps,
             new_steps: OnceLock::new(),
             ends: watch::Sender::default(),
+            stage: watch::Sender::default(),
             is_checked: watch::Sender::default(),
             early_readers: Arc::default(),
             running: Mutex::default(),
@@ -152,6 +159,12 @@ impl Publication {
             is_to_be_hashed: AtomicBool::new(false),
             spent: OnceLock::new(),
         })
+    }
+
+    fn open_stage(&self, ends: Vec<Cursor>) {
+        if self.stage.send_replace(ends).is_empty() {
+            self.timing.ended(Step::FirstOpened);
+        }
     }
 
     fn weight(&self) -> Weight {

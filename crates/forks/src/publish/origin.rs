@@ -1,50 +1,24 @@
 //! Publishing a fork of this server.
 
-use super::checking::TreeProof;
+use super::checking::Shares;
 use super::extension::{Earlier, with_checksum};
-use super::layer::{supply_frame, supply_parts};
-use super::payload::encode_old_leaves;
+use super::proving::Proving;
 use super::room::Need;
 use super::sketch;
-use super::supply::{Offered, Supply};
 use super::timing::{Step, Timing};
 use super::transfer::choose_relays;
-use super::{
-    Announcement, Content, Encoded, Publication, Publications, PublishedCopy, Source, admit, gone,
-};
-use crate::adopt::TreeChange;
-use crate::drafts::{Draft, Drafting};
-use crate::proof::Touched;
+use super::{Announcement, Encoded, Publication, Publications, PublishedCopy, Source, admit};
+use crate::drafts::Drafting;
+use crate::proof::{Claim, share_count, shares};
 use crate::trail::Cursor;
-use crate::view::{View, encode_steps, encode_steps_from};
-use bytes::Bytes;
+use crate::view::{View, encode_steps, encode_steps_in};
 use forkwood_sched::{self as sched, Background, Share};
 use forkwood_transfer::peers::{Link, Request};
-use forkwood_trees::{Error, Result, ServerId, TreeId, TreeState};
-use futures::FutureExt;
-use futures::future::{BoxFuture, OptionFuture, join_all, try_join_all};
-use std::collections::HashMap;
+use forkwood_trees::{ServerId, TreeState};
+use futures::future::{OptionFuture, join_all};
 use std::convert::Infallible;
 use std::sync::Arc;
 use tokio::sync::watch;
-
-/// Where the origin leaves something that other servers may be waiting for. They fail if it never does.
-type Promise<T> = watch::Sender<Option<T>>;
-
-/// What one tree has touched and changed.
-type Reading = Background<Result<(Touched, Arc<TreeChange>)>>;
-
-/// The origin's work on a block that it has published.
-struct Proving {
-    announcement: Announcement,
-    link: Option<Link>,
-    share: Share,
-    timing: Arc<Timing>,
-    /// For each tree.
-    reading: Vec<Reading>,
-    proofs: Vec<Promise<Arc<TreeProof>>>,
-    verdict: Promise<()>,
-}
 
 impl Publications {
     /// Publishes a view that is hashed and has these `trees`. On return every fork of this server
@@ -65,34 +39,48 @@ impl Publications {
         let link = self.link.get();
         let steps = link.map(|_| start_encoding_steps(view, &share));
         let earlier = self.extended_by(view, publisher).await;
-        let new_steps = (earlier.as_ref().zip(steps.clone()))
-            .map(|(earlier, steps)| start_encoding_new_steps(view, &share, earlier, steps));
-        let reading = start_reading(view, &trees, &share, earlier.as_ref());
+        let counts =
+            |it: &Earlier| it.publication.ends.borrow().iter().map(|end| end.count).collect();
+        let starts: Option<Vec<u32>> = earlier.as_ref().map(counts);
+        let new_steps = (starts.as_ref().zip(steps.clone()))
+            .map(|(starts, steps)| start_encoding_new_steps(view, &share, starts, steps));
         let peers = link.map(|(_, link)| link.peers.ids()).unwrap_or_default();
+        let relays = choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it)));
+        let relays = self.laggards.leave_out_of(relays);
+        // With a whole base the other servers hash the block anyway, as all do an extension.
+        let is_shared = !relays.is_empty() && earlier.is_none() && !forest.base.searches_alone();
+        let shares = if is_shared { share_count(block, &view.cursors, relays.len()) } else { 0 };
+        let cutting = is_shared.then(|| start_cutting(view, shares, &share));
+        let digests = async { if peers.is_empty() { Vec::new() } else { view.digests().await } };
+        let hurrying = OptionFuture::from(cutting.as_ref().map(Background::wait));
+        // The checkers have the most to do, so their shares are ready with the announcement.
+        let (claims, digests, sketch) = futures::join!(hurrying, digests, sketch::of(view));
         let announcement = Announcement {
             id: rand::random(),
             origin: link.map_or(ServerId(0), |(me, _)| *me),
             publisher: publisher.into(),
             base,
-            extends: earlier.map(|earlier| earlier.publication.announcement.id),
+            extends: earlier.as_ref().map(|earlier| earlier.publication.announcement.id),
             trees: trees.clone(),
             bytes: need.bytes,
             segments_bytes: need.segments_bytes,
-            sketch: sketch::of(view).await,
-            digests: if peers.is_empty() { Vec::new() } else { view.digests().await },
-            relays: choose_relays(&peers, |it| link.is_some_and(|(_, to)| to.peers.is_unwell(it))),
+            sketch,
+            digests,
+            relays,
+            shares: shares as u32,
         };
         let timing = Arc::new(Timing::start());
         let proving = Proving {
             announcement: announcement.clone(),
-            link: link.map(|(_, link)| link.clone()),
             share: share.clone(),
             timing: timing.clone(),
-            proofs: reading.iter().map(|_| Promise::default()).collect(),
-            reading,
-            verdict: Promise::default(),
+            earlier,
+            shares: claims.map(|claims| Arc::new(Shares::new(block, claims, &trees, &share))),
+            ends: watch::Sender::default(),
+            frame: watch::Sender::default(),
         };
-        let contents = steps.clone().map(|steps| proving.contents(view, steps, new_steps.clone()));
+        let contents =
+            steps.clone().map(|steps| proving.contents(view, steps, new_steps.clone().zip(starts)));
         let source = Source::Here(contents.unwrap_or_default());
         let publication = Publication::new(
             forest,
@@ -106,8 +94,12 @@ impl Publications {
         let replaced = admit(&mut self.live.lock(), forest, publication.clone());
         self.admitted.notify_waiters();
         forest.drafts.forget(&replaced);
+        let mut replies = Vec::new();
         if let Some((_, link)) = link {
-            announce(link, peers, announcement);
+            announce(link, peers, announcement.clone());
+            if let Some(shares) = &proving.shares {
+                replies = shares.deal(block, link, &announcement).await;
+            }
         }
 
         let ends = copying.wait().await;
@@ -115,10 +107,12 @@ impl Publications {
             end.open_to_all(&view.block);
         }
         publication.ends.send_replace(ends.clone());
+        proving.ends.send_replace(Some(ends.clone()));
         timing.ended(Step::Opened);
         let mut copy = view.clone();
         copy.cursors.clone_from(&ends);
-        let job = self.start(view, share, proving.prove(copy, publication.is_checked.clone()));
+        let job =
+            self.start(view, share, proving.prove(copy, replies, publication.is_checked.clone()));
         let drafting = forest.drafts.add(Drafting {
             base,
             trees,
@@ -137,37 +131,20 @@ fn start_encoding_steps(view: &View, share: &Share) -> Encoded {
     Background::start(Some(share.clone()), encode)
 }
 
-fn start_encoding_new_steps(
-    view: &View,
-    share: &Share,
-    earlier: &Earlier,
-    all: Encoded,
-) -> Encoded {
-    let starts = Vec::from_iter(earlier.publication.ends.borrow().iter().map(|end| end.count));
+fn start_encoding_new_steps(view: &View, share: &Share, starts: &[u32], all: Encoded) -> Encoded {
+    let numbers = starts.iter().zip(&view.cursors).map(|(&start, end)| start..end.count).collect();
     let view = view.clone();
     Background::start(Some(share.clone()), async move {
-        let new = encode_steps_from(&view.block, &view.cursors, &starts, Vec::new()).await;
+        let new = encode_steps_in(&view.block, &view.cursors, numbers, Vec::new()).await;
         Ok(with_checksum(&all.wait().await?, &new))
     })
 }
 
-fn start_reading(
-    view: &View,
-    trees: &[TreeState],
-    share: &Share,
-    earlier: Option<&Earlier>,
-) -> Vec<Reading> {
-    let start = |tree: TreeId| {
-        let (view, earlier, state) = (view.clone(), earlier.cloned(), trees[tree.at()]);
-        Background::start(Some(share.clone()), async move {
-            let end = OptionFuture::from(earlier.map(|it| it.checked_end(&view, tree))).await;
-            let cursor = view.cursors[tree.at()].clone();
-            let touched = cursor.read_touched(&view.block, end.flatten().as_ref()).await?;
-            let change = TreeChange::new(&view.block, &cursor, state, touched.all().await).await;
-            Ok((touched, change))
-        })
-    };
-    view.block.forest.trees().map(start).collect()
+fn start_cutting(view: &View, count: usize, share: &Share) -> Background<Vec<Arc<[Claim]>>> {
+    let view = view.clone();
+    Background::start(Some(share.clone()), async move {
+        shares(&view.block, &view.cursors, count).await.into_iter().map(Arc::from).collect()
+    })
 }
 
 /// Tells `peers` of a publication, and does not wait for them.
@@ -186,105 +163,4 @@ async fn copy_trails(view: View) -> Vec<Cursor> {
     };
     let Ok(ends) = sched::in_parallel(view.cursors.iter().map(copy_tree).collect()).await;
     ends
-}
-
-impl Proving {
-    /// Proves the published `copy`, and stages its layer.
-    async fn prove(self, copy: View, is_checked: watch::Sender<bool>) -> Result<Arc<Draft>> {
-        let Self { announcement, link, share, timing, reading, proofs, verdict } = self;
-        let check = async |(end, proof): (&Cursor, &Promise<Arc<TreeProof>>)| {
-            let (touched, _) = reading[end.tree.at()].wait().await?;
-            timing.ended(Step::ProofRead);
-            let begun = TreeProof::begin(&copy.block, end, touched, &announcement, &share).await?;
-            let begun = Arc::new(begun);
-            proof.send_replace(Some(begun.clone()));
-            begun.finish(link.as_ref(), &announcement).await
-        };
-        let checking = async {
-            try_join_all(copy.cursors.iter().zip(&proofs).map(check)).await?;
-            // The forks of this block may have been found to rest on damage in another way.
-            copy.block.if_still_valid(copy.check_not_revoked())?;
-            for end in copy.cursors.iter().filter(|end| end.count > 0) {
-                end.vouch_for(announcement.trees[end.tree.at()].root);
-            }
-            timing.ended(Step::ProofChecked);
-            verdict.send_replace(Some(()));
-            is_checked.send_replace(true);
-            Ok(())
-        };
-        let staging = async {
-            let read = try_join_all(reading.iter().map(Background::wait)).await?;
-            let changes = read.into_iter().map(|(_, change)| change).collect();
-            let draft = copy.stage_changes(changes).await;
-            timing.ended(Step::LayerStaged);
-            Ok::<_, Error>(draft)
-        };
-        let ((), draft) = futures::try_join!(checking, staging)?;
-        Ok(Arc::new(Draft { is_proved: true, ..draft }))
-    }
-
-    /// What other servers can fetch. Each is made when it is first asked for, and with a whole base
-    /// only the steps usually are. None of it pins the base.
-    fn contents(
-        &self,
-        view: &View,
-        steps: Encoded,
-        new_steps: Option<Encoded>,
-    ) -> HashMap<Content, Offered> {
-        let (relays, base) = (self.announcement.relays.len(), Arc::downgrade(&view.block.bare));
-        let offer = |steps: Encoded| {
-            async move { Ok(Supply::of_bytes(steps.wait().await?, relays)) }.boxed()
-        };
-        let changes = || {
-            let reading = self.reading.clone();
-            async move {
-                let read = try_join_all(reading.iter().map(Background::wait)).await?;
-                Ok::<_, Error>(Vec::from_iter(read.into_iter().map(|(_, change)| change)))
-            }
-        };
-        let (for_leaves, for_frame, for_parts) = (changes(), changes(), changes());
-        let old_leaves = async move {
-            let trees = for_leaves.await?;
-            let groups = trees.iter().map(|tree| tree.frame.positions().len()).sum();
-            Ok(Supply::of_bytes(
-                sched::run_by_cost(groups, move || encode_old_leaves(&trees)).await,
-                relays,
-            ))
-        };
-        let frame = async move { Ok(supply_frame(&for_frame.await?, relays)) };
-        let (parent, share) = (base.clone(), self.share.clone());
-        let parts = async move { Ok(supply_parts(parent, &for_parts.await?, relays, share)) };
-        let verdict =
-            kept(&self.verdict).map(move |it| it.map(|()| Supply::of_bytes(Bytes::new(), relays)));
-        let mut contents = vec![
-            (Content::Steps, offer(steps)),
-            (Content::OldLeaves, old_leaves.boxed()),
-            (Content::Frame, frame.boxed()),
-            (Content::Layer, parts.boxed()),
-            (Content::Verdict, verdict.boxed()),
-        ];
-        contents.extend(new_steps.map(|steps| (Content::NewSteps, offer(steps))));
-        for (tree, proof) in view.block.forest.trees().zip(&self.proofs) {
-            for content in [Content::Proof(tree), Content::NewProof(tree), Content::Shares(tree)] {
-                let (proof, base, is_new) =
-                    (kept(proof), base.clone(), content == Content::NewProof(tree));
-                let supply = async move {
-                    let proof = proof.await?;
-                    proof.supply(&*base.upgrade().ok_or_else(gone)?, tree, is_new, relays)
-                };
-                contents.push((content, supply.boxed()));
-            }
-        }
-        let share = |supply: BoxFuture<'static, Result<Supply>>| {
-            supply.map(|it| it.map(Arc::new)).boxed().shared()
-        };
-        contents.into_iter().map(|(content, supply)| (content, share(supply))).collect()
-    }
-}
-
-fn kept<T: Clone>(promise: &Promise<T>) -> impl Future<Output = Result<T>> + use<T> {
-    let mut promise = promise.subscribe();
-    async move {
-        promise.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()).ok_or_else(gone)
-    }
 }

@@ -2,7 +2,7 @@
 
 use super::extension::fetch_steps;
 use super::layer::fetch_layer;
-use super::run::{open_vouched, run};
+use super::run::{FetchingOld, fetch_old_leaves, open_vouched, run};
 use super::timing::{Step, Timing};
 use super::transfer::Transfer;
 use super::{
@@ -14,6 +14,7 @@ use crate::view::View;
 use forkwood_sched::{Background, Share};
 use forkwood_trees::{Parent, Result};
 use futures::FutureExt;
+use futures::future::{OptionFuture, join};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -33,8 +34,7 @@ impl Publications {
         self.make_room(&mut live, forest, &announcement.publisher, announcement.into())?;
         let earlier = live.iter().find(|it| it.announcement.publisher == announcement.publisher);
         let share = earlier.map_or_else(Share::default, |earlier| earlier.share.clone());
-        let Announcement { id, origin, relays, .. } = announcement.clone();
-        let transfer = Transfer::new(link, id, origin, relays);
+        let transfer = Transfer::new(link, announcement, &self.laggards);
         let timing = Arc::new(Timing::start());
         let note = {
             let timing = timing.clone();
@@ -62,8 +62,7 @@ impl Publications {
     /// Gets ready for the commit of a publication that was heard, and whose base `view` is at.
     ///
     /// Running it pays only if forks here follow it, and hashing it only if they need more hashes
-    /// than its roots. With a whole base every server has validators. A proposal is forked before it
-    /// commits, for which its layer is of no use. Nor can a layer be fetched in part, for an extension.
+    /// than its roots.
     pub fn prepare(&self, view: &View, announcement: &Announcement) -> Result<()> {
         let publication = self.find(announcement.id)?;
         let live = self.live.lock().clone();
@@ -76,29 +75,32 @@ impl Publications {
         let take_one =
             |left: &AtomicU32| left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok();
         let (runs, hashes) = (take_one(&self.runs_in_demand), take_one(&self.hashes_in_demand));
-        let goes_on =
-            matches!(announcement.base, Parent::Proposal(_)) || announcement.extends.is_some();
-        let hashes = hashes || goes_on || view.block.forest.base.searches_alone();
+        let hashes = hashes || must_be_hashed(view, announcement);
         publication.is_to_be_hashed.fetch_or(hashes, Relaxed);
         if runs || hashes {
             self.run(view, &publication);
         } else {
-            self.fetch_layer(view, &publication);
+            self.fetch_layer(view, &publication, None);
         }
         Ok(())
     }
 
-    /// Starts to fetch another server's layer, unless that has been done.
-    fn fetch_layer(&self, view: &View, publication: &Publication) -> Option<Arc<Drafting>> {
+    /// Starts to fetch another server's layer, unless that has been done. It comes after the steps,
+    /// and after the `old` leaves if validators here wait for those.
+    fn fetch_layer(
+        &self,
+        view: &View,
+        publication: &Publication,
+        old: Option<FetchingOld>,
+    ) -> Option<Arc<Drafting>> {
         let Source::Elsewhere(transfer) = &publication.source else { return None };
         let start = || {
             let (trees, timing) =
                 (publication.announcement.trees.clone(), publication.timing.clone());
-            self.start_draft(
-                view,
-                publication,
-                fetch_layer(view.clone(), trees, transfer.clone(), timing),
-            )
+            let steps = publication.steps.clone().map(async |steps| steps.until_done().await);
+            let urgent = join(OptionFuture::from(steps), OptionFuture::from(old)).map(drop);
+            let fetching = fetch_layer(view.clone(), trees, transfer.clone(), urgent, timing);
+            self.start_draft(view, publication, fetching)
         };
         publication.fetching_layer.get_or_init(start).upgrade()
     }
@@ -113,11 +115,12 @@ impl Publications {
         if running.strong_count() == 0 {
             let (runs, transfer) = (self.runs.clone(), transfer.clone());
             let is_hashed = publication.is_to_be_hashed.load(Relaxed)
-                || view.block.forest.base.searches_alone()
-                || view.block.pending.is_some();
+                || must_be_hashed(view, &publication.announcement);
+            let old = (!is_hashed).then(|| fetch_old_leaves(view, publication, &transfer));
             // Once it is spent, only late validators want it.
             let wants_layer = !is_hashed && publication.spent.get().is_none();
-            let layer = wants_layer.then(|| self.fetch_layer(view, publication)).flatten();
+            let layer =
+                wants_layer.then(|| self.fetch_layer(view, publication, old.clone())).flatten();
             if wants_layer {
                 let Announcement { base, sketch, .. } = &publication.announcement;
                 let limit = publication.weight().stretch(LEAVES_TIMEOUT);
@@ -126,7 +129,11 @@ impl Publications {
             }
             let (base, it) = (view.clone(), publication.clone());
             let run = async move {
-                if is_hashed || !open_vouched(&base, &it, &transfer).await? {
+                let opened = OptionFuture::from(old.map(|old| open_vouched(&base, &it, old))).await;
+                if let Some(Err(error)) = &opened {
+                    tracing::debug!(%error, "a published block has to be hashed here");
+                }
+                if !matches!(opened, Some(Ok(true))) {
                     return run(base, it, earlier, transfer, runs).await;
                 }
                 runs.fetch_add(1, Relaxed);
@@ -157,4 +164,13 @@ impl Publications {
             is_origin_silent,
         }))
     }
+}
+
+/// With a whole base every server has validators. A proposal is forked before it commits, for which
+/// its layer is of no use. And without shares nobody has checked the new roots.
+fn must_be_hashed(view: &View, announcement: &Announcement) -> bool {
+    view.block.forest.base.searches_alone()
+        || view.block.pending.is_some()
+        || matches!(announcement.base, Parent::Proposal(_))
+        || announcement.shares == 0
 }

@@ -194,6 +194,7 @@ mod tests {
             sketch: sketch::of(view).await,
             digests: Vec::new(),
             relays: Vec::new(),
+            shares: 0,
         };
         let (source, timing) = (Source::Here(HashMap::new()), Timing::start().into());
         let room = Publications::default().make_room(live, forest, who, (&announcement).into());

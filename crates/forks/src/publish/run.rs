@@ -1,26 +1,31 @@
 //! Running another server's publication, so that forks here can follow it and its layer is ready.
 
 use super::extension::Earlier;
-use super::payload::{decode_old_leaves, decode_proof, malformed};
+use super::opening::{self, Opened};
+use super::payload::{OldLeaves, decode_old_leaves};
 use super::timing::Step;
 use super::transfer::{Coming, Transfer};
 use super::{Content, Publication, gone};
 use crate::adopt::TreeChange;
-use crate::block::{Groups, PartialTree};
+use crate::block::Groups;
+use crate::digests::Digests;
 use crate::drafts::Draft;
-use crate::forest::coming_leaves::LowLeaves;
+use crate::forest::coming_leaves::{LowLeaves, fingerprints};
 use crate::proof::prove_trail;
 use crate::trail::{Cursor, StepList, TrailedBlock};
 use crate::view::{View, decode_steps};
 use forkwood_sched as sched;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all};
+use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 type Steps = Shared<BoxFuture<'static, Result<Arc<Vec<StepList>>>>>;
+type Opening = Shared<BoxFuture<'static, Result<Vec<Opened>>>>;
+/// By tree, the old leaves, and the digest of the new ones that hash to the announced root.
+pub(super) type FetchingOld = Shared<BoxFuture<'static, Result<Vec<(Arc<LowLeaves>, u64)>>>>;
 
 fn decoded_steps(view: &View, publication: &Publication) -> Result<Steps> {
     let (forest, encoded) =
@@ -34,50 +39,77 @@ fn decoded_steps(view: &View, publication: &Publication) -> Result<Steps> {
     Ok(steps.boxed().shared())
 }
 
-/// Runs the steps on the leaves that the origin sends, and hashes nothing. They open only with the
-/// origin's verdict, by which those leaves and the announced roots have been proved. Returns false,
-/// and opens nothing, if a fork has meanwhile shown that the block must be hashed after all.
-pub(super) async fn open_vouched(
+/// Starts to fetch the old leaves, each share of which its sender has checked.
+pub(super) fn fetch_old_leaves(
     view: &View,
     publication: &Publication,
     transfer: &Arc<Transfer>,
+) -> FetchingOld {
+    let (block, timing) = (view.block.bare.clone(), publication.timing.clone());
+    let coming = transfer.clone().shares(Content::OldLeaves);
+    let fetching = async move {
+        let decode = async |coming: Coming| decode_old_leaves(&block, &coming.bytes().await?);
+        let shares = try_join_all(coming.into_iter().map(decode)).await?;
+        timing.ended(Step::ProofFetched);
+        let mut trees = Vec::from_iter(block.forest.trees().map(|_| OldLeaves::default()));
+        for (tree, more) in shares.into_iter().flatten() {
+            let tree = &mut trees[tree.at()];
+            tree.leaves.extend(more.leaves);
+            tree.new_digest = tree.new_digest.wrapping_add(more.new_digest);
+        }
+        let index =
+            async |it: OldLeaves| (Arc::new(LowLeaves::new(it.leaves).await), it.new_digest);
+        Ok(join_all(trees.into_iter().map(index)).await)
+    };
+    fetching.boxed().shared()
+}
+
+/// Runs the steps on the `old` leaves, and hashes nothing. They open only if they give the leaves
+/// that the checkers have hashed to the announced roots. Returns false, and opens nothing, if a fork
+/// has meanwhile shown that the block must be hashed after all.
+pub(super) async fn open_vouched(
+    view: &View,
+    publication: &Publication,
+    old: FetchingOld,
 ) -> Result<bool> {
     let (trees, timing) = (&publication.announcement.trees, &publication.timing);
     let bringer = publication.bringer.lock().take();
-    let fetching = async {
-        let old =
-            decode_old_leaves(&view.block, &transfer.clone().fetch(Content::OldLeaves).await?)?;
-        timing.ended(Step::ProofFetched);
-        Ok::<_, Error>(join_all(old.into_iter().map(|it| LowLeaves::new(it).map(Arc::new))).await)
+    let decoding = decoded_steps(view, publication)?;
+    let naming = async {
+        let steps = decoding.await?;
+        if let Some(bringer) = bringer.clone() {
+            let (steps, count) = (steps.clone(), steps.iter().map(|it| it.keys().len()).sum());
+            let written = move || Vec::from_iter(steps.iter().map(|it| fingerprints(it.keys())));
+            bringer.written.send_replace(Some(sched::run_by_cost(count, written).await));
+        }
+        Ok(steps)
     };
-    let old = fetching.shared();
-    let running = async {
-        let (old, steps) = futures::try_join!(old.clone(), decoded_steps(view, publication)?)?;
-        let run_tree = |(start, old): (Cursor, Arc<LowLeaves>)| {
-            let (block, steps) = (view.block.clone(), steps.clone());
-            async move {
-                let steps = &steps[start.tree.at()];
-                if steps.len() == 0 {
-                    return Ok(start);
-                }
-                start
-                    .run_on_leaves(&block, steps, old)
-                    .await?
-                    .ok_or_else(|| unsound("too few leaves"))
+    let bringing = async {
+        let old = old.await?;
+        let leaves = Vec::from_iter(old.iter().map(|(leaves, _)| leaves.clone()));
+        bringer.iter().for_each(|bringer| drop(bringer.leaves.send_replace(Some(leaves.clone()))));
+        publication.bringer.lock().clone_from(&bringer);
+        Ok::<_, Error>(old)
+    };
+    let (old, steps) = futures::try_join!(bringing, naming)?;
+    let run_tree = |(mut end, (old, checked)): (Cursor, (Arc<LowLeaves>, u64))| {
+        let (block, steps, state) = (view.block.clone(), steps.clone(), trees[end.tree.at()]);
+        async move {
+            let steps = &steps[end.tree.at()];
+            if steps.len() > 0 {
+                let run = end.run_on_leaves(&block, steps, old).await?;
+                end = run.ok_or_else(|| unsound("too few leaves"))?;
             }
-        };
-        let ends =
-            sched::in_parallel(view.cursors.iter().cloned().zip(old).map(run_tree).collect());
-        ends.await.inspect(|_| timing.ended(Step::StepsRun))
+            let leaves = end.net_changes(0).await.into_iter().map(|it| (it.index, it.leaf));
+            match Digests::of_new(leaves, state) == checked {
+                true => Ok(end),
+                false => Err(unsound("steps that do not give the leaves that were checked")),
+            }
+        }
     };
-    let vouching = async {
-        let (old, _) = futures::try_join!(old.clone(), transfer.clone().fetch(Content::Verdict))?;
-        timing.ended(Step::ProofChecked);
-        bringer.iter().for_each(|bringer| drop(bringer.send_replace(Some(old.clone()))));
-        *publication.bringer.lock() = bringer;
-        Ok(())
-    };
-    let ((), ends) = futures::try_join!(vouching, running)?;
+    let ends = sched::in_parallel(view.cursors.iter().cloned().zip(old).map(run_tree).collect());
+    let ends = ends.await?;
+    timing.ended(Step::StepsRun);
     if publication.is_to_be_hashed.load(Relaxed) {
         return Ok(false);
     }
@@ -109,6 +141,12 @@ pub(super) async fn run(
             *start = earlier.clone().checked_end(&view, start.tree).await.unwrap_or(start.clone());
         }
     }
+    // No fork may follow what goes on from before a failed proof.
+    for start in starts.iter_mut().filter(|it| block.trails[it.tree.at()].has_discarded(it)) {
+        *start = Cursor::start(block, start.tree);
+    }
+    let opening = fetch_opening(block.clone(), publication.clone(), transfer, starts.clone());
+    let opening = opening.boxed().shared();
     let open_tree = |start: Cursor| {
         let tree = start.tree;
         let run = TreeRun {
@@ -118,15 +156,18 @@ pub(super) async fn run(
             state: trees[tree.at()],
             steps: steps.clone(),
             publication: publication.clone(),
-            transfer: transfer.clone(),
+            opening: opening.clone(),
         };
         async move { Ok::<_, Infallible>((run.open_on_own_base().await, run)) }
     };
     // Validators repeat the look-ups and the hashing until their trees are open, so that goes
     // first.
     let Ok(opened) = sched::in_parallel(starts.into_iter().map(open_tree).collect()).await;
+    drop(opening);
     let changes = opened.into_iter().map(|(end, run)| run.change(end)).collect();
-    let changes = sched::in_parallel(changes).await.inspect_err(|error| {
+    let changes = sched::in_parallel(changes).await;
+    sched::discard(publication.stage.send_replace(Vec::new()));
+    let changes = changes.inspect_err(|error| {
         tracing::warn!(%error, base = %block.header.number, "a published block was not run");
     })?;
     publication.is_checked.send_replace(true);
@@ -139,6 +180,30 @@ pub(super) async fn run(
     Ok(draft)
 }
 
+/// A tree whose start has its proof needs only what is new, if all do.
+async fn fetch_opening(
+    block: Arc<TrailedBlock>,
+    publication: Arc<Publication>,
+    transfer: Arc<Transfer>,
+    starts: Vec<Cursor>,
+) -> Result<Vec<Opened>> {
+    let is_known =
+        |it: &Cursor| it.proved().is_some() && !block.trails[it.tree.at()].has_discarded(it);
+    let goes_on =
+        starts.iter().any(is_known) && starts.iter().all(|it| it.count == 0 || is_known(it));
+    let start = |end: Cursor| match goes_on {
+        true => Opened { proved: end.proved(), end },
+        false => Opened { end: Cursor::start(&block, end.tree), proved: None },
+    };
+    let trees = starts.into_iter().map(start).collect();
+    let slices =
+        transfer.slices(if goes_on { Content::NewOpening } else { Content::Opening }).await?;
+    let timing = publication.timing.clone();
+    opening::receive(block, publication, trees, slices)
+        .await
+        .inspect(|_| timing.ended(Step::ProofFetched))
+}
+
 struct TreeRun {
     block: Arc<TrailedBlock>,
     tree: TreeId,
@@ -148,18 +213,11 @@ struct TreeRun {
     state: TreeState,
     steps: Steps,
     publication: Arc<Publication>,
-    transfer: Arc<Transfer>,
+    /// It is fetched when a tree first needs it.
+    opening: Opening,
 }
 
 impl TreeRun {
-    /// No fork may follow what goes on from before a failed proof.
-    fn start(&self) -> Cursor {
-        match self.block.trails[self.tree.at()].has_discarded(&self.start) {
-            true => Cursor::start(&self.block, self.tree),
-            false => self.start.clone(),
-        }
-    }
-
     /// Steps can also lead back to the base's state.
     async fn has_no_steps(&self) -> bool {
         self.state == self.block.header.trees[self.tree.at()]
@@ -172,7 +230,7 @@ impl TreeRun {
             return None;
         }
         let steps = self.steps.clone().await.ok()?;
-        let end = self.start().run_on_block(&self.block, &steps[self.tree.at()]).await.ok()?;
+        let end = self.start.run_on_block(&self.block, &steps[self.tree.at()]).await.ok()?;
         self.publication.timing.ended(Step::StepsRun);
         self.open(&end);
         Some(end)
@@ -222,29 +280,11 @@ impl TreeRun {
     /// [`TreeRun::on_own_base`] from groups and siblings that other servers have proved.
     async fn on_proof(&self) -> Result<(Cursor, Arc<Groups>)> {
         let Self { ref block, tree, .. } = *self;
-        let start = self.start();
-        let known = start.proved();
-        let content = if known.is_some() { Content::NewProof(tree) } else { Content::Proof(tree) };
-        let decode = |coming: Coming| {
-            let block = block.clone();
-            async move { decode_proof(&block, tree, &coming.bytes().await?).ok_or_else(malformed) }
-        };
-        let coming = self.transfer.clone().slices(content).await?;
-        let pieces = sched::in_parallel(coming.into_iter().map(decode).collect()).await?;
-        let timing = &self.publication.timing;
-        timing.ended(Step::ProofFetched);
-        let (size, groups) = (block.size(tree), pieces.iter().map(|it| it.0.positions.len()).sum());
-        let proved = sched::run_by_cost(groups, move || PartialTree::of_pieces(size, pieces)).await;
-        let proved = Arc::new(proved.with(known).await);
-        let (steps, level) = (self.steps.clone().await?, block.group_level(tree));
-        let indices = proved.groups.positions.iter().flat_map(|it| it << level..(it + 1) << level);
-        let old = Arc::new(
-            LowLeaves::new(indices.zip(proved.groups.leaves.iter().copied()).collect()).await,
-        );
-        let end = start.run_on_leaves(block, &steps[tree.at()], old).await?;
-        let mut end = end.ok_or_else(|| unsound("too few leaves"))?;
-        end.attach_if_published(&proved);
-        timing.ended(Step::StepsRun);
+        let (mut trees, steps) = futures::try_join!(self.opening.clone(), self.steps.clone())?;
+        let Opened { mut end, proved } =
+            trees.swap_remove(tree.at()).run(block, &steps[tree.at()]).await?;
+        let proved = proved.expect("steps are run on a proof");
+        self.publication.timing.ended(Step::StepsRun);
         if end.touched_groups(block).await != proved.groups.positions {
             return Err(unsound("other groups than its steps touch"));
         }

@@ -25,13 +25,11 @@ pub(super) struct Supply {
     slices: usize,
     /// Whether its one slice goes with the offer.
     is_direct: bool,
-    /// What its slices are asked for as, if not as the content itself.
-    alias: Option<Content>,
     make: Box<dyn Fn(usize) -> BoxFuture<'static, Result<Bytes>> + Send + Sync>,
 }
 
 /// The size of a slice of content that has about this many `bytes`.
-pub(super) fn slice_bytes(bytes: usize, relays: usize) -> usize {
+fn slice_bytes(bytes: usize, relays: usize) -> usize {
     (bytes / (SLICES_PER_RELAY * relays.max(1))).clamp(MIN_SLICE_BYTES, MAX_SLICE_BYTES)
 }
 
@@ -52,18 +50,14 @@ impl Supply {
     where
         Making: Future<Output = Result<Bytes>> + Send + 'static,
     {
-        Self { slices, is_direct: false, alias: None, make: Box::new(move |nth| make(nth).boxed()) }
-    }
-
-    pub fn asked_for_as(self, content: Content) -> Self {
-        Self { alias: Some(content), ..self }
+        Self { slices, is_direct: false, make: Box::new(move |nth| make(nth).boxed()) }
     }
 
     pub async fn offer(&self, publication: u128, content: Content) -> Result<Offer> {
         if self.is_direct {
             return self.slice(SliceId { publication, content, number: 0 }).await.map(Offer::Whole);
         }
-        Ok(Offer::Sliced(self.alias.unwrap_or(content), self.slices as u32))
+        Ok(Offer::Sliced(self.slices as u32))
     }
 
     pub async fn slice(&self, slice: SliceId) -> Result<Bytes> {

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 /// Each is named for what the server has once it has ended, for all trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Step {
+    /// Forks here can follow its start.
+    FirstOpened,
     StepsFetched,
     ProofRead,
     ProofFetched,
@@ -88,6 +90,7 @@ impl Part {
 impl Step {
     fn name(self) -> &'static str {
         match self {
+            Self::FirstOpened => "first_opened",
             Self::StepsFetched => "steps_fetched",
             Self::ProofRead => "proof_read",
             Self::ProofFetched => "proof_fetched",

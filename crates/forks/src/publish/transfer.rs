@@ -3,12 +3,13 @@
 //! The bytes come in slices, and each slice has another server as its *relay*. The relay gets it
 //! from the origin and gives it to all who ask. So no server sends much more than one copy, and
 //! every byte makes two hops, however large the cluster is. A slice is made when it is asked for,
-//! and is used as soon as it has come.
+//! and is used as soon as it has come. A share's slices are made by their relay, which checks it.
 
 use super::gone;
+use super::laggards::Laggards;
 use super::supply::unseal;
 use bytes::Bytes;
-use forkwood_transfer::peers::publication::{Content, Offer, SliceId};
+use forkwood_transfer::peers::publication::{Announcement, Content, Offer, SliceId};
 use forkwood_transfer::peers::{Link, Request, encode};
 use forkwood_trees::{Result, ServerId};
 use futures::future::{BoxFuture, Shared, try_join_all};
@@ -17,18 +18,25 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 /// With one slice for each relay, the origin would idle while those pass them on.
 const SLICES_IN_FLIGHT_PER_RELAY: usize = 2;
 const MIN_SLICES_IN_FLIGHT: usize = 8;
-/// A relay may be down, so after this the next source is asked too.
+/// Each takes a few megabytes, and receivers ask for the shares in order.
+pub(super) const CHECKS_AT_ONCE: usize = 3;
+/// A relay may be down, so after this with no slice at all, the next source is asked too.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(750);
-/// The second source is asked as soon as the other slices have stopped coming for this long.
-const STALL: Duration = Duration::from_millis(150);
+/// The second source is asked once the other slices have left one behind for half as long as they
+/// took, within these bounds.
+const STALL: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_millis(150);
+/// The same for a share. Its second source has the origin check it again, so with a short stall the
+/// origin's few cores repeat a third of all checks, and every server waits for those.
+const SHARE_STALL: Duration = Duration::from_millis(200);
 /// While anything is being fetched, the origin is hailed this often.
 const HAIL_PERIOD: Duration = Duration::from_millis(200);
 /// An origin that has left a hail unanswered for this long counts as silent, until it answers.
@@ -43,6 +51,10 @@ pub(super) struct Transfer {
     publication: u128,
     origin: ServerId,
     relays: Vec<ServerId>,
+    shares: u32,
+    laggards: Arc<Laggards>,
+    /// Has a permit for each share that may be checked here at once.
+    pub checking: Arc<Semaphore>,
     /// The slices that this server has asked of the origin, and the shares that it has checked.
     relayed: watch::Sender<HashMap<SliceId, Slice>>,
     /// Held by the one fetch that hails the origin.
@@ -53,44 +65,117 @@ pub(super) struct Transfer {
 /// A slice that is on its way. It is not fetched once this is dropped.
 pub(super) struct Coming(oneshot::Receiver<Result<Bytes>>);
 
+type Arrival = oneshot::Sender<Result<Bytes>>;
+
 impl Coming {
+    fn many(count: u32) -> (Vec<Arrival>, Vec<Self>) {
+        (0..count).map(|_| oneshot::channel()).map(|(sender, it)| (sender, Self(it))).unzip()
+    }
+
     pub async fn bytes(self) -> Result<Bytes> {
         self.0.await.map_err(|_| gone())?
     }
 }
 
+/// How the slices of one content have come so far.
+struct Progress {
+    began: Instant,
+    last_arrival: Option<Instant>,
+    /// Stalls count from this. If a slice that was asked elsewhere moved it, those that stall
+    /// together would be asked elsewhere one by one.
+    last_unaided: Option<Instant>,
+    /// How many more must come before the rest can count as left behind.
+    to_half: usize,
+    /// If they are used in order, when each was first overtaken.
+    overtaken: Option<Vec<Instant>>,
+    is_in_shares: bool,
+}
+
+impl Progress {
+    fn of(content: Content, slices: usize) -> Self {
+        let is_in_order = matches!(content, Content::Opening | Content::NewOpening);
+        Self {
+            began: Instant::now(),
+            last_arrival: None,
+            last_unaided: None,
+            to_half: slices / 2,
+            overtaken: is_in_order.then(Vec::new),
+            is_in_shares: content.is_in_shares(),
+        }
+    }
+
+    /// `place` is that of the last source that was asked.
+    fn note_arrival(&mut self, number: u32, place: usize) {
+        let now = *self.last_arrival.insert(Instant::now());
+        self.last_unaided = self.last_unaided.filter(|_| place > 0).or(Some(now));
+        self.to_half = self.to_half.saturating_sub(1);
+        if let Some(overtaken) = &mut self.overtaken {
+            overtaken.resize(overtaken.len().max(number as usize), now);
+        }
+    }
+
+    /// When to ask another source for a slice, having last asked the one at `place` at `asked`.
+    fn due(&self, number: u32, place: usize, asked: Instant) -> Instant {
+        let timed_out = asked.max(self.last_arrival.unwrap_or(asked)) + RELAY_TIMEOUT;
+        if self.is_in_shares {
+            return match self.last_unaided.filter(|_| place == 0 && self.to_half == 0) {
+                Some(last) => last.max(asked) + SHARE_STALL,
+                None => timed_out + RELAY_TIMEOUT * place as u32,
+            };
+        }
+        let overtaken = self.overtaken.as_ref().and_then(|it| it.get(number as usize).copied());
+        let Some(left) = overtaken.or(self.last_unaided).filter(|_| place == 0) else {
+            return timed_out;
+        };
+        let is_behind = overtaken.is_some() || self.to_half == 0;
+        let stall = if is_behind { (left - self.began) / 2 } else { Duration::MAX };
+        left.max(asked) + stall.clamp(*STALL.start(), *STALL.end())
+    }
+}
+
 /// Those of `peers` that are to pass a publication on. Every receiver waits for the slowest of them.
 ///
-/// If most seem unwell, it is more likely this server that hears badly.
+/// If over two thirds seem unwell, it is more likely this server that hears badly.
 pub(super) fn choose_relays(
     peers: &[ServerId],
     is_unwell: impl Fn(ServerId) -> bool,
 ) -> Vec<ServerId> {
     let well = Vec::from_iter(peers.iter().copied().filter(|&peer| !is_unwell(peer)));
-    if 2 * well.len() >= peers.len() { well } else { peers.to_vec() }
+    if 3 * well.len() >= peers.len() { well } else { peers.to_vec() }
 }
 
 /// Whom to ask, in order: two relays and then the origin. If every receiver turned to the
 /// origin as soon as one relay was slow, it would send a copy to each just when the network is
-/// full. A share is only at the relay that was asked to check it.
+/// full.
 pub(super) fn sources(slice: SliceId, origin: ServerId, relays: &[ServerId]) -> Vec<ServerId> {
     // Each content starts at another relay, so that short ones do not all fall to the same few.
-    let first = xxhash_rust::xxh3::xxh3_64(&encode(&SliceId { number: 0, ..slice }));
+    let content = if slice.content.is_in_shares() { Content::Layer } else { slice.content };
+    let first = xxhash_rust::xxh3::xxh3_64(&encode(&SliceId { content, number: 0, ..slice }));
     let place = (first as u32) as usize + slice.number as usize;
-    let count = relays.len().min(if matches!(slice.content, Content::Shares(_)) { 1 } else { 2 });
+    let count = relays.len().min(2);
     (0..count).map(|next| relays[(place + next) % relays.len()]).chain([origin]).collect()
 }
 
 impl Transfer {
     pub fn new(
         (me, link): &(ServerId, Link),
-        publication: u128,
-        origin: ServerId,
-        relays: Vec<ServerId>,
+        announcement: &Announcement,
+        laggards: &Arc<Laggards>,
     ) -> Arc<Self> {
-        let (link, me, (relayed, hailing, is_origin_silent)) =
-            (link.clone(), *me, Default::default());
-        Arc::new(Self { link, me, publication, origin, relays, relayed, hailing, is_origin_silent })
+        laggards.note_publication(announcement.id);
+        Arc::new(Self {
+            link: link.clone(),
+            me: *me,
+            publication: announcement.id,
+            origin: announcement.origin,
+            relays: announcement.relays.clone(),
+            shares: announcement.shares,
+            laggards: laggards.clone(),
+            checking: Semaphore::new(CHECKS_AT_ONCE).into(),
+            relayed: watch::Sender::default(),
+            hailing: tokio::sync::Mutex::default(),
+            is_origin_silent: watch::Sender::default(),
+        })
     }
 
     pub fn has_a_silent_origin(&self) -> bool {
@@ -120,20 +205,33 @@ impl Transfer {
     /// Starts to fetch `content` at once, and gives its slices as soon as the origin has it.
     pub fn slices(self: Arc<Self>, content: Content) -> impl Future<Output = Result<Vec<Coming>>> {
         let (offered, coming) = oneshot::channel();
-        self.link.runtime.clone().spawn(async move {
-            tokio::select! {
-                biased;
-                () = self.fetch_slices(content, offered) => {}
-                never = self.hail_origin() => match never {},
-            }
-        });
+        let fetching = self.clone();
+        self.start(async move { fetching.fetch_offered(content, offered).await });
         async { coming.await.map_err(|_| gone())? }
     }
 
-    /// A slice from the origin, which is asked for it once, or a share that is checked here.
+    /// Starts to fetch the slices of `content`, which is in shares and so needs no offer.
+    pub fn shares(self: Arc<Self>, content: Content) -> Vec<Coming> {
+        let ((arrivals, coming), fetching) = (Coming::many(self.shares), self.clone());
+        self.start(async move { fetching.fetch_slices(content, arrivals).await });
+        coming
+    }
+
+    fn start(self: Arc<Self>, fetching: impl Future<Output = ()> + Send + 'static) {
+        self.link.runtime.clone().spawn(async move {
+            tokio::select! {
+                biased;
+                () = fetching => {}
+                never = self.hail_origin() => match never {},
+            }
+        });
+    }
+
+    /// A slice from the origin, which is asked for it once, or of a share that is checked here.
     pub async fn relay(&self, slice: SliceId) -> Result<Bytes> {
         let mut relayed = self.relayed.subscribe();
-        if !matches!(slice.content, Content::Shares(_)) {
+        if !slice.content.is_in_shares() || sources(slice, self.origin, &self.relays)[0] != self.me
+        {
             let ask = || self.link.ask_raw(self.origin, &Request::Slice(slice)).boxed().shared();
             self.relayed.send_if_modified(|relayed| {
                 relayed.entry(slice).or_insert_with(ask);
@@ -166,7 +264,7 @@ impl Transfer {
         }
     }
 
-    async fn fetch_slices(
+    async fn fetch_offered(
         &self,
         content: Content,
         mut offered: oneshot::Sender<Result<Vec<Coming>>>,
@@ -176,8 +274,8 @@ impl Transfer {
             offer = self.link.ask(self.origin, &Request::Offer(publication, content)) => offer,
             () = offered.closed() => return,
         };
-        let (content, count) = match offer {
-            Ok(Offer::Sliced(content, count)) => (content, count),
+        let count = match offer {
+            Ok(Offer::Sliced(count)) => count,
             Ok(Offer::Whole(bytes)) => {
                 let (arrived, whole) = oneshot::channel();
                 _ = arrived.send(unseal(SliceId { publication, content, number: 0 }, bytes));
@@ -187,12 +285,16 @@ impl Transfer {
             Err(error) => return drop(offered.send(Err(error))),
         };
         self.is_origin_silent.send_replace(false);
-        let (arrivals, coming): (Vec<_>, Vec<_>) = (0..count).map(|_| oneshot::channel()).unzip();
-        drop(offered.send(Ok(coming.into_iter().map(Coming).collect())));
-        let last_arrival = Mutex::new(None);
-        let fetch = |(number, mut arrived): (u32, oneshot::Sender<Result<Bytes>>)| {
-            let fetching =
-                self.fetch_slice(SliceId { publication, content, number }, &last_arrival);
+        let (arrivals, coming) = Coming::many(count);
+        drop(offered.send(Ok(coming)));
+        self.fetch_slices(content, arrivals).await;
+    }
+
+    async fn fetch_slices(&self, content: Content, arrivals: Vec<Arrival>) {
+        let (publication, progress) =
+            (self.publication, Mutex::new(Progress::of(content, arrivals.len())));
+        let fetch = |(number, mut arrived): (u32, Arrival)| {
+            let fetching = self.fetch_slice(SliceId { publication, content, number }, &progress);
             async move {
                 tokio::select! {
                     biased;
@@ -205,12 +307,7 @@ impl Transfer {
         stream::iter((0..).zip(arrivals)).for_each_concurrent(in_flight, fetch).await;
     }
 
-    /// `last_arrival` is that of any slice of the same content.
-    async fn fetch_slice(
-        &self,
-        slice: SliceId,
-        last_arrival: &Mutex<Option<Instant>>,
-    ) -> Result<Bytes> {
+    async fn fetch_slice(&self, slice: SliceId, progress: &Mutex<Progress>) -> Result<Bytes> {
         let ask = async |source| match source == self.me {
             true => unseal(slice, self.relay(slice).await?),
             false => unseal(slice, self.link.ask_raw(source, &Request::Slice(slice)).await?),
@@ -220,17 +317,21 @@ impl Transfer {
         for (tried, &source) in sources.iter().enumerate() {
             asked.push(ask(source));
             let (since, is_last) = (Instant::now(), tried + 1 == sources.len());
-            let has_stalled = || last_arrival.lock().is_some_and(|at| at.elapsed() >= STALL);
+            let due = || progress.lock().due(slice.number, tried, since);
             while !asked.is_empty() {
-                match timeout(STALL, asked.next()).await {
+                // An arrival may bring the time forward.
+                let wait = due().saturating_duration_since(Instant::now()).min(*STALL.start());
+                match timeout(if is_last { RELAY_TIMEOUT } else { wait }, asked.next()).await {
                     Ok(Some(Ok(bytes))) => {
-                        *last_arrival.lock() = Some(Instant::now());
+                        progress.lock().note_arrival(slice.number, tried);
                         return Ok(bytes);
                     }
                     Ok(Some(Err(error))) if is_last => failure = error,
                     Ok(_) => break,
-                    Err(_) if is_last => {}
-                    Err(_) if since.elapsed() >= RELAY_TIMEOUT || tried == 0 && has_stalled() => {
+                    Err(_) if !is_last && due() <= Instant::now() => {
+                        if tried == 0 && slice.content.is_in_shares() {
+                            self.laggards.note_late(self.publication, source);
+                        }
                         break;
                     }
                     Err(_) => {}
@@ -251,6 +352,35 @@ fn slices_are_dealt_evenly_and_each_has_two_relays_before_the_origin() {
         assert_eq!(sources.iter().filter(|sources| sources[0] == *relay).count(), 2);
     }
     assert!(sources.iter().all(|it| it.len() == 3 && it[0] != it[1] && it[2] == origin));
+}
+
+#[test]
+fn a_share_is_asked_elsewhere_only_once_half_of_the_others_have_come() {
+    for content in [Content::OldLeaves, Content::Layer] {
+        let mut progress = Progress::of(content, 60);
+        let asked = progress.began;
+        (0..29).for_each(|number| progress.note_arrival(number, 0));
+        assert!(progress.due(59, 0, asked) >= asked + RELAY_TIMEOUT);
+        progress.note_arrival(29, 0);
+        assert_eq!(progress.due(59, 0, asked), progress.last_arrival.unwrap() + SHARE_STALL);
+        let slice = SliceId { publication: 7, content, number: 59 };
+        assert_ne!(sources(slice, ServerId(1), &[2, 3].map(ServerId))[1], ServerId(1));
+    }
+}
+
+#[test]
+fn slices_that_stall_together_are_asked_elsewhere_together() {
+    for content in [Content::Layer, Content::Steps] {
+        let mut progress = Progress::of(content, 28);
+        let asked = progress.began;
+        (0..21).for_each(|number| progress.note_arrival(number, 0));
+        let due = progress.due(27, 0, asked);
+        std::thread::sleep(Duration::from_millis(1));
+        progress.note_arrival(21, 1);
+        assert_eq!(progress.due(27, 0, asked), due);
+        progress.note_arrival(22, 0);
+        assert!(progress.due(27, 0, asked) > due);
+    }
 }
 
 #[test]

@@ -10,7 +10,6 @@ use crate::block::{Block, Groups, PartialTree};
 use forkwood_sched as sched;
 use forkwood_state::record::{NodeAt, group_level};
 use forkwood_trees::{Leaf, TreeHasher, TreeKind};
-use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -63,7 +62,7 @@ impl Cursor {
     }
 
     /// All that its hashes took from the block, by ascending first leaf. The cursor must be hashed.
-    pub(crate) async fn runs(&self) -> Vec<Run> {
+    async fn runs(&self) -> Vec<Run> {
         let top = self.overlay().expect("a cursor is hashed before it is proved").top().clone();
         sched::run_by_cost(self.change_count() as usize, move || {
             let (mut runs, mut unvisited) = (Vec::new(), vec![&top]);
@@ -84,9 +83,9 @@ impl Cursor {
 }
 
 /// The levels at which a node of an overlay was hashed with the block's nodes.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Run {
-    pub first_leaf: u64,
+#[derive(Clone)]
+struct Run {
+    first_leaf: u64,
     levels: Range<u8>,
     /// The [`fingerprint`] of those nodes.
     siblings: u64,
@@ -94,7 +93,7 @@ pub(crate) struct Run {
 
 impl Run {
     /// Whether every sibling that went into `runs` is in `proved`.
-    pub fn all_follow(runs: &[Self], hasher: &TreeHasher, proved: &PartialTree) -> bool {
+    fn all_follow(runs: &[Self], hasher: &TreeHasher, proved: &PartialTree) -> bool {
         runs.iter().all(|run| {
             let siblings = run.levels.clone().try_fold(0, |sum, level| {
                 let sibling = NodeAt { level, position: run.first_leaf >> level ^ 1 };

@@ -1,6 +1,6 @@
 //! Hashes of changes that a write is expected to make.
 //!
-//! A guess is a hashed point with some changes on top. Any subtree in which the write turns out to
+//! A guess is some subtrees of a hashed point, with some changes on top. Any subtree in which the write turns out to
 //! make just those changes can be taken from it. So a wrong guess only wastes its hashes.
 
 use super::log::Change;
@@ -10,7 +10,8 @@ use forkwood_state::record::NodeAt;
 pub(super) struct Guess {
     /// By index. No number is lower than the change's own is expected to be.
     pub changes: Vec<Change>,
-    pub top: Node,
+    /// The highest node of each subtree that has any of them.
+    pub tops: Vec<Node>,
     /// The memory of the nodes that were made for it.
     pub bytes: u64,
 }
@@ -23,7 +24,8 @@ impl Guess {
         let own = &own[..own.partition_point(|it| position(it) == at.position)];
         let is_right =
             own.len() == changes.len() && own.iter().zip(changes).all(|(a, b)| stands_for(a, b));
-        is_right.then(|| self.top.within(at))?.filter(|node| node.level == at.level)
+        let node = is_right.then(|| self.tops.iter().find_map(|top| top.within(at)))?;
+        node.filter(|node| node.level == at.level)
     }
 }
 

@@ -9,6 +9,7 @@
 //! Sharing is by full content, and only ever saves work: a branch that nobody finds is made again.
 //! `published` says which forks may find which.
 
+mod behind;
 mod check;
 mod circuit;
 mod digests;
@@ -36,7 +37,7 @@ mod streamed;
 mod trailed_block;
 mod versions;
 
-pub(crate) use check::Run;
+pub(crate) use behind::Behind;
 pub(crate) use log::{Change, Effect, Logs};
 pub(crate) use moments::{Moments, Observed};
 pub(crate) use overlay::Overlay;
@@ -323,7 +324,10 @@ impl Cursor {
     /// The segments that it keeps alive.
     pub(crate) fn holdings(&self) -> impl Iterator<Item = Holding> {
         let segments = std::iter::successors(Some(&self.segment), |at| at.parent.as_ref());
-        segments.map(|at| Holding { id: Arc::as_ptr(at).addr(), bytes: at.charged_bytes() })
+        let stages = std::iter::successors(self.segment.next_stage.get(), |at| at.next_stage.get());
+        segments
+            .chain(stages)
+            .map(|at| Holding { id: Arc::as_ptr(at).addr(), bytes: at.charged_bytes() })
     }
 
     /// Whether other forks are on its way, or may come onto it.
@@ -341,11 +345,16 @@ impl Cursor {
 
     /// The changes from number `from` up to here, in order. Padding is left out.
     pub(crate) async fn changes(&self, from: u32) -> Vec<Change> {
-        let mut changes = Vec::with_capacity((self.count - from.max(self.padding)) as usize);
+        self.changes_in(from..self.count).await
+    }
+
+    /// Those with these `numbers`, which end here at the latest.
+    pub(crate) async fn changes_in(&self, numbers: std::ops::Range<u32>) -> Vec<Change> {
+        let mut changes = Vec::with_capacity(numbers.len().min(self.change_count() as usize));
         let mut time_slice = TimeSlice::new();
-        for start in (from..self.count).step_by(CHANGES_PER_STEP as usize) {
+        for start in numbers.clone().step_by(CHANGES_PER_STEP as usize) {
             time_slice.yield_if_due().await;
-            self.logs().copy(start..self.count.min(start + CHANGES_PER_STEP), &mut changes);
+            self.logs().copy(start..numbers.end.min(start + CHANGES_PER_STEP), &mut changes);
         }
         changes
     }

@@ -99,7 +99,7 @@ pub(super) struct Hashes {
 }
 
 impl Hashes {
-    fn point(&mut self, count: u32) -> Arc<Hashed> {
+    pub fn point(&mut self, count: u32) -> Arc<Hashed> {
         while let Some((&freed, point)) = self.points.range(..count).rev().nth(1)
             && point.strong_count() == 0
         {
@@ -251,7 +251,8 @@ impl Cursor {
         drop(own);
         let mut hashes = published.hashes.lock();
         points.retain(|it| hashes.points.get(&it.count).is_none_or(|it| it.strong_count() == 0));
-        published.charge(points.iter().map(|it| it.made_bytes.load(Relaxed)).max().unwrap_or(0));
+        let made_bytes = points.iter().map(|it| it.made_bytes.load(Relaxed)).max();
+        published.charge_for_points(made_bytes.unwrap_or(0));
         hashes.points.extend(points.iter().map(|point| (point.count, Arc::downgrade(point))));
         hashes.kept.extend(points);
     }
@@ -290,7 +291,7 @@ impl Cursor {
         Ok(None)
     }
 
-    async fn hash_at(
+    pub(super) async fn hash_at(
         &mut self,
         block: &Arc<Block>,
         lanes: &Lanes<'_>,
@@ -434,7 +435,7 @@ impl Cursor {
         point.made_bytes.store(made_before_bytes + made_bytes, Relaxed);
         if self.segment.is_followed() && source.block.forest.has_memory_to_spare() {
             self.segment.hashes.lock().kept.push(point.clone());
-            self.segment.charge(made_bytes);
+            self.segment.charge_for_points(made_bytes);
         }
         Ok(Overlay::new(top, level, self.count))
     }

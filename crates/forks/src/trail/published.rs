@@ -52,7 +52,14 @@ impl Cursor {
     /// Copies this cursor's point onto a segment of its own, which has nothing that this fork
     /// reverted or will write later. The cursor must be hashed.
     pub(crate) async fn copy_to_publish(&self, block: &TrailedBlock) -> Self {
-        let segment = Arc::new(Self::start(block, self.tree).segment.published_child());
+        self.copy_onto(self.segment_to_publish(block)).await
+    }
+
+    fn segment_to_publish(&self, block: &TrailedBlock) -> Arc<Segment> {
+        Arc::new(Self::start(block, self.tree).segment.published_child())
+    }
+
+    async fn copy_onto(&self, segment: Arc<Segment>) -> Self {
         // Indexing the changes again takes several times as long as copying their indexes.
         let (cursor, changes) = (self.clone(), self.change_count() as usize);
         if let Some(log) = sched::run_by_cost(changes, move || cursor.logs().copy_of_first()).await
@@ -69,15 +76,24 @@ impl Cursor {
 
     /// A copy to go on with, and those of `steps` that it has yet to take.
     async fn start_to_publish(&self, block: &TrailedBlock, steps: &StepList) -> (Self, StepList) {
-        let copy = self.copy_to_publish(block).await;
+        let segment = match self.segment.is_newest_stage.swap(false, Relaxed) {
+            true => self.segment.start_next_stage(),
+            false => self.segment_to_publish(block),
+        };
+        let copy = self.copy_onto(segment).await;
         let copy = Self { is_budgeted: true, audience: Audience::RUN, ..copy };
         let (old_size, changes) = (block.size(self.tree), u64::from(self.change_count()));
         // It will outlive the segment that is charged for the hashes so far.
         copy.segment.charge(self.bytes(old_size) - changes * CHANGE_BYTES);
+        (copy, steps.after(self.step_count(block)))
+    }
+
+    /// The steps from the base to here, with the padding.
+    pub(crate) fn step_count(&self, block: &TrailedBlock) -> usize {
         // A new key makes two changes.
-        let added = self.size - old_size - u64::from(self.padding);
+        let added = self.size - block.size(self.tree) - u64::from(self.padding);
         let links = if block.hasher(self.tree).kind().is_indexed() { added } else { 0 };
-        (copy, steps.after(self.count as usize - links as usize))
+        self.count as usize - links as usize
     }
 
     /// Takes `steps` as a fork would, on a segment of their own. They start with this cursor's,
@@ -129,6 +145,14 @@ impl Cursor {
         }
     }
 
+    /// Keeps the nodes beside the base's end at hand for its segment, if the tree has grown.
+    pub(crate) async fn keep_end_at_hand(&self, block: &TrailedBlock) {
+        let size = block.size(self.tree);
+        let beside = block.forest.base.position_query(self.tree, size, true);
+        let queries = Vec::from_iter(beside.filter(|_| self.size > size));
+        self.segment.keep_paths(block.forest.base.prefetch(&queries).await);
+    }
+
     /// Has the forks at this end of a published segment take `root` for theirs, with no hashing.
     /// Some server must have proved it.
     pub(crate) fn vouch_for(&self, root: Field) {
@@ -177,6 +201,12 @@ impl Cursor {
             trie.published.retain(|published| published.segment.strong_count() > 0);
             trie.published.push(Published { serial, segment: Arc::downgrade(&self.segment) });
         }
+    }
+
+    /// [`Cursor::open_to_all`] for the end of a stage, from which its run will go on.
+    pub(crate) fn open_as_stage(&self, block: &TrailedBlock) {
+        self.segment.is_newest_stage.store(true, Relaxed);
+        self.open_to_all(block);
     }
 
     /// Moves onto a published segment that has this cursor's changes and then `step`, if any has.
@@ -336,6 +366,36 @@ mod tests {
         for (nth, root) in roots.into_iter().enumerate().skip(2) {
             assert_eq!(write(&mut behind, nth).await, root);
         }
+    }
+
+    #[tokio::test]
+    async fn a_point_is_hashed_and_charged_once_whichever_stage_its_forks_are_on() {
+        let chain = TestChain::seeded(20_000, Options::default());
+        let (start, block) = (&chain.start, &chain.start.block);
+        let point = |view: &View| Arc::downgrade(view.cursors[TREE.at()].hashed.as_ref().unwrap());
+        let mut few = StepList::default();
+        few.extend(steps().into_iter().take(2 * STEPS_PER_WRITE));
+        let stage = Cursor::start(block, TREE).run_on_block(block, &few).await.unwrap();
+        stage.open_as_stage(block);
+        let (mut early, mut late) = (start.clone(), start.clone());
+        let first = (write(&mut early, 0).await, point(&early));
+        let end = stage.run_on_block(block, &step_list()).await.unwrap();
+        end.open_to_all(block);
+        let before = [&stage, &end].map(|it| it.segment.charged_bytes());
+        let second = (write(&mut early, 1).await, point(&early));
+        assert!(early.cursors[TREE.at()].shares_segment_with(&stage));
+        let for_second = stage.segment.charged_bytes() - before[0];
+        assert!(for_second > 0 && early.cursors[TREE.at()].holdings().count() == 3);
+
+        drop((early, stage));
+        let charged = end.segment.charged_bytes();
+        assert!(charged > before[1] + for_second);
+        for (nth, (root, early_s)) in [first, second].into_iter().enumerate() {
+            assert_eq!(write(&mut late, nth).await, root);
+            assert!(point(&late).ptr_eq(&early_s));
+        }
+        assert!(late.cursors[TREE.at()].shares_segment_with(&end));
+        assert_eq!(end.segment.charged_bytes(), charged);
     }
 
     #[tokio::test]

@@ -8,11 +8,10 @@ use super::Cursor;
 use super::guess::{Guess, stands_for};
 use super::lanes::Lanes;
 use super::log::{Change, Effect};
-use super::plan::Subtree;
-use super::rehash::rehash;
+use super::plan::{Plan, Subtree};
 use crate::block::Block;
 use forkwood_sched as sched;
-use forkwood_state::record::top_level;
+use forkwood_state::record::{NodeAt, top_level};
 use forkwood_trees::{Field, Item, Leaf, LeafIndex, Result, TreeKind};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
@@ -127,14 +126,23 @@ impl<'a> Scout<'a> {
         changes: Vec<Change>,
     ) -> impl Future<Output = Result<Guess>> + use<> {
         let Cursor { count, size, hashed, .. } = &self.cursor;
-        let before = hashed.as_ref().and_then(|point| Some(point.overlay()?.top().clone()));
-        let whole =
-            Subtree { level: top_level(*size), before, after: None, changes: 0..changes.len() };
+        let before = hashed.as_ref().and_then(|point| Some(point.overlay()?.top()));
+        // Above this, nearly every node also has changes of other guesses.
+        let level = top_level(*size).saturating_sub(self.steps.len().ilog2() as u8);
+        let mut end = 0;
+        let subtree = |own: &[Change]| {
+            let at = NodeAt { level, position: own[0].index >> level };
+            let before = before.and_then(|top| top.within(at)).cloned();
+            end += own.len();
+            Subtree { level, before, after: None, changes: end - own.len()..end }
+        };
+        let subtrees = changes.chunk_by(|a, b| a.index >> level == b.index >> level).map(subtree);
+        let subtrees = Vec::from_iter(subtrees);
         let (source, count) = (self.cursor.source(block), *count);
         async move {
-            let lanes = Lanes::alone(&source.block);
-            let (top, bytes) = rehash(&source, &lanes, count, whole, changes.clone()).await?;
-            Ok(Guess { changes, top, bytes })
+            let plan = Plan::new(count, 0, subtrees, &changes, &source.early);
+            let (tops, bytes) = plan.run(&source, &Lanes::alone(&source.block)).await?;
+            Ok(Guess { changes, tops, bytes })
         }
     }
 

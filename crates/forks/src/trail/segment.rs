@@ -78,7 +78,12 @@ pub(super) struct Segment {
     pub extending: SingleFlight<RunId>,
     /// Held while starting a branch, so that forks that all start the same one resolve it once.
     pub branching: SingleFlight<RunId>,
-    pub hashes: Mutex<Hashes>,
+    /// All stages of one opening have the same.
+    pub hashes: Arc<Mutex<Hashes>>,
+    /// Whether it is a stage of an opening, and the next has yet to be made.
+    pub is_newest_stage: AtomicBool,
+    /// On a stage, the segment that starts with its changes and goes further.
+    pub next_stage: OnceLock<Arc<Segment>>,
     /// Held while hashing past every hashed point. Its key is the count being hashed to.
     pub advancing: SingleFlight<u32>,
     /// A fork that gets this far has the next points foreseen. Out of reach while some are.
@@ -86,6 +91,8 @@ pub(super) struct Segment {
     followed: AtomicBool,
     pub meter: Arc<AtomicU64>,
     charged_bytes: AtomicU64,
+    /// The part of that which is for kept points.
+    points_bytes: AtomicU64,
 }
 
 impl Segment {
@@ -104,12 +111,15 @@ impl Segment {
             branches: Mutex::default(),
             extending: SingleFlight::default(),
             branching: SingleFlight::default(),
-            hashes: Mutex::default(),
+            hashes: Arc::default(),
+            is_newest_stage: AtomicBool::new(false),
+            next_stage: OnceLock::new(),
             advancing: SingleFlight::default(),
             foresee_at: AtomicU32::new(0),
             followed: AtomicBool::new(false),
             meter: meter.clone(),
             charged_bytes: AtomicU64::new(0),
+            points_bytes: AtomicU64::new(0),
         }
     }
 
@@ -123,6 +133,17 @@ impl Segment {
         let mut child = self.child(0);
         child.is_published = true;
         child
+    }
+
+    /// An empty segment for the stage after this one. A point is the same on both, and validators
+    /// are on several stages at once, so they have their points in common.
+    pub fn start_next_stage(&self) -> Arc<Self> {
+        let mut next = self.parent.as_ref().expect("a stage has a parent").published_child();
+        next.hashes = self.hashes.clone();
+        let next = Arc::new(next);
+        let is_first = self.next_stage.set(next.clone()).is_ok();
+        assert!(self.is_published && is_first, "a stage goes on in one way");
+        next
     }
 
     /// Fills a new segment with the changes of others, and with their padding up to `end`.
@@ -193,15 +214,24 @@ impl Segment {
         self.charged_bytes.fetch_add(bytes, Relaxed);
         self.meter.fetch_add(bytes, Relaxed);
     }
+
+    /// [`Segment::charge`] for points that it keeps, which any next stage takes over.
+    pub fn charge_for_points(&self, bytes: u64) {
+        self.points_bytes.fetch_add(bytes, Relaxed);
+        self.charge(bytes);
+    }
 }
 
 impl Drop for Segment {
     fn drop(&mut self) {
         self.meter.fetch_sub(*self.charged_bytes.get_mut(), Relaxed);
+        if let Some(next) = self.next_stage.get() {
+            next.charge_for_points(*self.points_bytes.get_mut());
+        }
         if self.log.get_mut().changes.len() > MANY_CHANGES as usize {
             sched::discard((
                 std::mem::take(self.log.get_mut()),
-                std::mem::take(self.hashes.get_mut()),
+                std::mem::take(&mut self.hashes),
                 self.proved.take(),
                 std::mem::take(self.paths.get_mut()),
             ));

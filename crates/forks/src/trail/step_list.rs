@@ -1,6 +1,6 @@
 //! One tree's steps, with the padding kept as counts, since it costs its writer nothing.
 
-use forkwood_trees::Item;
+use forkwood_trees::{Field, Item};
 use std::borrow::Cow;
 use std::iter::repeat_n;
 
@@ -18,6 +18,10 @@ pub struct StepList {
 impl StepList {
     pub(crate) fn len(&self) -> usize {
         self.items.len() + self.padding_len
+    }
+
+    pub(crate) fn keys(&self) -> impl ExactSizeIterator<Item = &Field> {
+        self.items.iter().map(|item| &item.key)
     }
 
     pub(crate) fn pad(&mut self, positions: usize) {

@@ -11,7 +11,7 @@ use super::log::Change;
 use super::node::{Node, meeting_level};
 use super::plan::{Plan, Source, Subtree};
 use crate::block::Block;
-use forkwood_sched::{self as sched, Background, Share};
+use forkwood_sched::{self as sched, Background};
 use forkwood_state::record::top_level;
 use forkwood_trees::Result;
 use std::sync::Arc;
@@ -51,7 +51,7 @@ impl Cursor {
         let job = async move {
             Arc::new(hash_leaves(changes, highest, count, source).await.unwrap_or_default())
         };
-        let batch = Batch(Background::start(Some(Share::current()), job));
+        let batch = Batch(Background::start_optional(job));
         self.segment.hashes.lock().batches.push((count, batch));
     }
 

@@ -1,7 +1,7 @@
 //! One round to the holders, or to the disk, for requests whose turn has yet to come.
 //!
-//! No request waits for it. One whose turn comes first makes its own round too, and goes on with
-//! whichever has its answers sooner. A request is spared only what its own fork has asked for, so
+//! A request whose turn comes first makes its own round too, and goes on with whichever has its
+//! answers sooner. Only on a wide copy does it wait first. A request is spared only what its own fork has asked for, so
 //! its timing still says nothing of other forks.
 
 use crate::forest::Forest;
@@ -13,12 +13,19 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, Shared};
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 /// The answers that are filed between two yields.
 const ANSWERS_PER_SLICE: usize = 128;
+/// On a wide copy a request's own round takes as many messages, and is no quicker. So there it is
+/// made only if the look-ahead has been out for this long, as with a slow holder of a later request.
+const WIDE_PATIENCE: Duration = Duration::from_millis(200);
 
 /// Dropping it cancels the round, or frees the answers.
-pub struct LookAhead(Shared<RemoteHandle<Arc<Brought>>>);
+pub struct LookAhead {
+    round: Shared<RemoteHandle<Arc<Brought>>>,
+    began: Instant,
+}
 
 #[derive(Default)]
 struct Brought {
@@ -67,7 +74,7 @@ impl LookAhead {
             share.count_round();
         }
         let job = async move { Arc::new(Brought::from(&forest.base, &queries).await) };
-        Self(share.run_beside(Box::pin(job)).shared())
+        Self { round: share.run_beside(Box::pin(job)).shared(), began: Instant::now() }
     }
 
     pub(crate) fn has_expired(&self, base: &Base) -> bool {
@@ -76,10 +83,15 @@ impl LookAhead {
 
     /// [`Base::prefetch`] for a request that was looked ahead to.
     pub(crate) async fn prefetch(&self, base: &Base, queries: &[Query]) -> Retained {
+        if base.widening() > 1 {
+            let patience = WIDE_PATIENCE.saturating_sub(self.began.elapsed());
+            let _is_asked_below = forkwood_sched::timeout(patience, self.round.clone()).await;
+        }
         if let Some(brought) = self.brought() {
             return base.prefetch(&brought.lacking(base, queries)).await;
         }
-        let brings_all = self.0.clone().map(|brought| brought.lacking(base, queries).is_empty());
+        let brings_all =
+            self.round.clone().map(|brought| brought.lacking(base, queries).is_empty());
         tokio::select! {
             biased;
             true = brings_all => Retained::default(),
@@ -88,6 +100,6 @@ impl LookAhead {
     }
 
     fn brought(&self) -> Option<Arc<Brought>> {
-        self.0.clone().now_or_never()
+        self.round.clone().now_or_never()
     }
 }

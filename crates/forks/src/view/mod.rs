@@ -14,7 +14,7 @@ pub(crate) use look_ahead::LookAhead;
 use prefetch::OPS_PER_PREFETCH;
 pub(crate) use prefetch::{Arrived, Fetching, MAX_READ_AHEAD, stretches};
 pub(crate) use runs::steps_by_tree;
-pub(crate) use write::encode_steps_from;
+pub(crate) use write::encode_steps_in;
 pub use write::{MAX_CHANGES, MAX_WRITE_ITEMS, Steps, decode_steps, encode_steps, join_steps};
 
 use crate::trail::{Cursor, TrailedBlock};
@@ -160,6 +160,21 @@ impl Snapshot {
     #[doc(hidden)]
     pub async fn published_keys(&self, tree: TreeId, digest: KeysDigest) -> Option<Arc<[Field]>> {
         self.0.shared_keys(tree, digest).await
+    }
+
+    /// Takes a proposer's `lists`, which are reads of [`Read::SharedValues`] with their keys, so that
+    /// validators can name them. It does not wait for the first of those.
+    #[doc(hidden)]
+    pub async fn take_published_keys(self, share: &Share, lists: Vec<Read>) -> Result<()> {
+        if self.0.keep_published(&lists).await {
+            return self.look_up_lists(share.clone(), lists).await;
+        }
+        self.0.when_first_asked(&lists, self.clone().look_up_lists(share.clone(), lists.clone()));
+        Ok(())
+    }
+
+    async fn look_up_lists(self, share: Share, lists: Vec<Read>) -> Result<()> {
+        self.try_read_as(&share, lists).await?.into_iter().try_for_each(|answer| answer.map(drop))
     }
 
     /// Runs `reads` in batches, and gives one answer for each.

@@ -197,20 +197,20 @@ impl View {
 
 /// Appends the cursors' steps to `bytes`, as [`forkwood_witness::steps`] reads them.
 pub async fn encode_steps(block: &Block, cursors: &[Cursor], bytes: Vec<u8>) -> Bytes {
-    encode_steps_from(block, cursors, &vec![0; cursors.len()], bytes).await
+    encode_steps_in(block, cursors, cursors.iter().map(|it| 0..it.count).collect(), bytes).await
 }
 
-/// The same for the steps that each cursor has taken since it had its count in `starts`.
-pub(crate) async fn encode_steps_from(
+/// The same for the steps that each cursor took between two counts.
+pub(crate) async fn encode_steps_in(
     block: &Block,
     cursors: &[Cursor],
-    starts: &[u32],
+    numbers: Vec<Range<u32>>,
     bytes: Vec<u8>,
 ) -> Bytes {
     let mut trees = Vec::new();
-    for (cursor, &start) in cursors.iter().zip(starts) {
+    for (cursor, numbers) in cursors.iter().zip(numbers) {
         let kind = block.hasher(cursor.tree).kind();
-        trees.push((kind, start..cursor.count, cursor.changes(start).await));
+        trees.push((kind, numbers.clone(), cursor.changes_in(numbers).await));
     }
     let changes = trees.iter().map(|(_, _, changes)| changes.len()).sum();
     let forest = block.forest.clone();

@@ -1,6 +1,6 @@
 //! `forkwood admin`: changes to a running cluster's servers and settings.
 
-use super::{init::Address, settings};
+use super::{init::Address, settings, status::Versions};
 use crate::arguments::{ClusterArg, Confirmation, history_blocks};
 use crate::{output, window};
 use anyhow::{Context, Result, ensure};
@@ -8,6 +8,7 @@ use forkwood_access::progress;
 use forkwood_client::proto::{Losses, Replacement};
 use forkwood_client::wire::verdict_or_unknown;
 use forkwood_client::{AdminCommand, Client, Server};
+use forkwood_store::ClusterVersion;
 use forkwood_trees::{Code, Error};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -119,6 +120,13 @@ pub enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
+    /// Raise the cluster's version, once every server runs the new program. None can then go back
+    FinishUpgrade {
+        #[command(flatten)]
+        cluster: ClusterArg,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
     /// Say that these voters are gone, so that the others stop waiting for them
     Lost {
         #[arg(required = true, value_name = "ID")]
@@ -206,6 +214,9 @@ impl Command {
                 send(&client, AdminCommand::SetHistoryBlocks(blocks)).await?;
                 format!("The last {blocks} block(s) stay readable.")
             }
+            Self::FinishUpgrade { cluster, confirmation } => {
+                finish_upgrade(&cluster.connect().await?, &confirmation).await?
+            }
             Self::Lost { ids, cluster, confirmation } => {
                 let (voter, command) = cluster.connect().await?.prepare_lost(&ids).await?;
                 let consequence = format!(
@@ -224,6 +235,23 @@ impl Command {
         };
         output::line(done)
     }
+}
+
+async fn finish_upgrade(client: &Client, confirmation: &Confirmation) -> Result<String> {
+    let Versions { version, newest_version, .. } = Versions::of(&client.leaders_overview().await?);
+    if newest_version <= version {
+        return Ok(format!(
+            "The cluster is at version {version}, and no server supports a later one."
+        ));
+    }
+    let consequence = format!(
+        "The cluster goes from version {version} to {newest_version}, for good. Servers, mirrors and \
+         backups then need Forkwood {} or later, and only an earlier backup leads back.",
+        ClusterVersion(newest_version).release()
+    );
+    confirmation.ask(&consequence, "finish")?;
+    send(client, AdminCommand::RaiseClusterVersion(newest_version)).await?;
+    Ok(format!("The cluster is at version {newest_version}."))
 }
 
 fn cost_of_removal(id: u64, losses: Losses) -> String {

@@ -65,6 +65,9 @@ struct Local {
     /// Run this client too, and check its calls. It gets a CLIENT.TOML as its last argument
     #[arg(long, value_name = "COMMAND", num_args = 1..)]
     guest: Vec<String>,
+    /// Restart servers with this later `forkwood` or this one at random, and at last raise the version
+    #[arg(long, value_name = "FILE")]
+    next_program: Option<PathBuf>,
     /// How many servers share one copy of the state
     #[arg(long)]
     parts: Option<u64>,
@@ -100,7 +103,7 @@ struct Disks {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
         "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
         "history_blocks", "leaves", "faults", "longest_fault_ms", "holders", "late_holders", "copies",
-        "mirror", "guest",
+        "mirror", "guest", "next_program",
     ])]
     trials: Option<u64>,
     /// The kinds of damage to draw from
@@ -228,6 +231,7 @@ impl Args {
             late_holders,
             has_mirror: local.mirror,
             guest: local.guest.clone(),
+            next_program: local.next_program.clone(),
         };
         let program = std::env::current_exe()?;
         let run = async |dir: &Path| forkwood_chaos::run(&program, dir, &options, &log).await;

@@ -4,12 +4,12 @@ use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
 use crate::output;
 use anyhow::Result;
 use forkwood_access::progress;
-use forkwood_cluster::{Seeding, layout};
+use forkwood_cluster::{Gatherer, Seeding, layout};
 use forkwood_server::ServerConfig;
 use forkwood_store::load::{Seeded, StripeRoots};
 use forkwood_store::{Options, Store};
-use forkwood_trees::{Code, Genesis};
-use std::path::{Path, PathBuf};
+use forkwood_trees::Code;
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,9 +48,21 @@ impl Args {
                     layout::HOLDERS_FILE
                 )));
             }
-            let source = source(&genesis, &self.config.with_file_name(layout::ROOTS_FILE))?;
-            let seeding = Seeding::new(&genesis, history_blocks, source, &first)?;
-            seeding.create(&seeding.share_of(member), (&config.data_dir, options), &progress)
+            let roots = self.config.with_file_name(layout::ROOTS_FILE);
+            let (mut source, mut gatherer) = (Seeded::new(&genesis)?, None);
+            if roots.try_exists()? {
+                source = source.knowing(StripeRoots::read(&roots, &genesis)?);
+            } else if let Some(address) = &first.gatherer {
+                let at = Gatherer { address, config: &config, genesis: &genesis };
+                match config.only_holds() {
+                    true => gatherer = Some(at),
+                    false => source = source.knowing(at.roots()?),
+                }
+            }
+            let seeding = Seeding::new(&genesis, history_blocks, source, &first)?.with(gatherer);
+            let share = seeding.share_of(member);
+            seeding.check_room(&share, &config.data_dir, options)?;
+            seeding.create(&share, (&config.data_dir, options), &progress)
         };
         // A restored or imported store is founded as it is.
         let check = |store: &Store| {
@@ -84,13 +96,4 @@ impl Args {
             "Server {id} is founded in {dir}. Start it with `forkwood serve`."
         ))
     }
-}
-
-/// The seeded leaves, with the roots of their stripes if that file is there.
-fn source(genesis: &Genesis, roots: &Path) -> forkwood_trees::Result<Seeded> {
-    let source = Seeded::new(genesis)?;
-    if !roots.try_exists()? {
-        return Ok(source);
-    }
-    Ok(source.knowing(StripeRoots::read(roots, genesis)?))
 }

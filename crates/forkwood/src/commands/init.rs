@@ -3,9 +3,10 @@
 use crate::arguments::{GenesisArgs, extent_level};
 use crate::{inquiry::Inquiry, output};
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use forkwood_access::progress;
-use forkwood_cluster::Dealing;
 use forkwood_cluster::layout::Layout;
+use forkwood_cluster::{Dealing, Machine};
 use forkwood_server::{Member, Role, ServerConfig};
 use forkwood_store::load::StripeRoots;
 use forkwood_trees::{ExtentLevel, ServerId};
@@ -15,6 +16,7 @@ use std::path::PathBuf;
 
 const DEFAULT_PORT: u16 = 7400;
 const MONITOR_PORT: u16 = 7480;
+const MOST_HASHED_LEAVES: u64 = 4_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,6 +46,12 @@ pub struct Args {
     /// An extent has 2 to this power leaves, for good. Lower it only to spread a small test state
     #[arg(long, value_name = "N", value_parser = extent_level, default_value = "24")]
     extent_level: ExtentLevel,
+    /// Each holder's free disk, such as 240GB. It is dealt only what fits, and a state that does not fit is refused
+    #[arg(long, value_name = "SIZE", requires = "holder_memory")]
+    holder_disk: Option<ByteSize>,
+    /// Each holder's memory, such as 32GiB
+    #[arg(long, value_name = "SIZE", requires = "holder_disk")]
+    holder_memory: Option<ByteSize>,
     #[command(flatten)]
     genesis: GenesisArgs,
     /// Seed block 0 with this many generated leaves, for load tests
@@ -53,6 +61,10 @@ pub struct Args {
     /// Hashing them takes 50 CPU-minutes for a billion
     #[arg(long, value_name = "FILE", requires = "leaves")]
     seed_roots: Option<PathBuf>,
+    /// Leave that hashing to the holders, which do it anyway. `forkwood gather` must then run at this
+    /// address, on a server's host, while the servers are founded
+    #[arg(long, value_name = "HOST:PORT", requires_all = ["leaves", "holders"], conflicts_with_all = ["seed_roots", "parts"])]
+    gather_at: Option<Address>,
     /// Where each server keeps its state; a relative path starts at its config
     #[arg(long, value_name = "DIR", default_value = "data")]
     data_dir: PathBuf,
@@ -107,6 +119,21 @@ impl Args {
         };
         let mut first = dealing.deal(&members)?;
         first.is_restored = self.keep_authority.is_some();
+        if let Some((disk, memory)) = self.holder_disk.zip(self.holder_memory) {
+            ensure!(!first.holders.is_empty(), "--holder-disk needs --holders or --parts");
+            let machine = Machine { disk_bytes: disk.as_u64(), memory_bytes: memory.as_u64() };
+            machine.limit(&mut first, self.parts == 1, &genesis)?;
+        }
+        first.gatherer = self.gather_at.map(|it| it.0);
+        let gathering =
+            first.gatherer.as_ref().map(|at| server_beside(at, &members)).transpose()?;
+        let needs_roots =
+            !first.holders.is_empty() && genesis.seed.is_some() && gathering.is_none();
+        ensure!(
+            !needs_roots || self.seed_roots.is_some() || self.leaves <= Some(MOST_HASHED_LEAVES),
+            "hashing so many leaves here would take over three CPU-hours, and the holders hash them \
+             anyway. Give --gather-at, or --seed-roots"
+        );
         let read_roots = |path| StripeRoots::read(path, &genesis);
         let known_roots = self.seed_roots.as_deref().map(read_roots).transpose()?;
         layout.write_servers(&members, &first, &genesis, |config| {
@@ -116,7 +143,7 @@ impl Args {
             listen_where_reachable(config)
         })?;
         layout.write_first_holders(&first, &layout.server_ids()?)?;
-        if !first.holders.is_empty() && genesis.seed.is_some() {
+        if needs_roots {
             let bar = progress::seeding(&genesis);
             let hash = || StripeRoots::of_seed(&genesis, &|leaves| bar.set_position(leaves));
             layout.write_seed_roots(&known_roots.map_or_else(hash, Ok)?)?;
@@ -139,6 +166,13 @@ impl Args {
             client.display(),
             layout.dir().join("authority").display()
         ))?;
+        if let Some(id) = gathering {
+            output::line(format_args!(
+                "`found` waits for the other holders, so run it on all hosts at once. Until it has \
+                 ended on all, run this in the directory of server {id}:\n  \
+                 forkwood gather --config server.toml"
+            ))?;
+        }
         if self.keep_authority.is_some() {
             output::line(
                 "In each client's config, set `cluster` and `servers` as they are in that file.",
@@ -146,6 +180,14 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// The gatherer shows the certificate of a server on its host.
+fn server_beside(gatherer: &str, members: &[Member]) -> Result<ServerId> {
+    let host = |address: &str| address.rsplit_once(':').map(|it| it.0.to_owned());
+    ensure!(members.iter().all(|it| it.address != gatherer), "--gather-at needs a port of its own");
+    let server = members.iter().find(|it| host(&it.address) == host(gatherer));
+    Ok(server.context("--gather-at must be on the host of one of the servers")?.id)
 }
 
 /// A monitor that is open to other machines stays as it is.

@@ -13,6 +13,7 @@ mod events;
 mod export;
 mod forks;
 mod found;
+mod gather;
 mod init;
 mod issue;
 mod leaf;
@@ -76,6 +77,8 @@ pub enum Command {
     Mirror(mirror::Args),
     /// Create a founding server's state, once, before its first start
     Found(found::Args),
+    /// Collect and pass on a seed's roots while the servers are founded, after `init --gather-at`
+    Gather(gather::Args),
     /// Issue credentials to a client or to a new server
     #[command(subcommand)]
     Issue(issue::Command),
@@ -127,6 +130,7 @@ impl Command {
             Self::Init(args) => args.run().await,
             Self::Mirror(args) => args.run().await,
             Self::Found(args) => args.run(),
+            Self::Gather(args) => args.run().await,
             Self::Issue(command) => command.run().await,
             Self::Admin(command) => command.run().await,
             Self::Verify(args) => args.run().await,

@@ -6,9 +6,12 @@ use forkwood_access::setup;
 use forkwood_cluster::local::pid_file::PidFile;
 use forkwood_server::ServerConfig;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// Each thread has a heap of its own, which keeps tens of MiB that no budget counts.
 const MEMORY_PER_THREAD_BYTES: u64 = 512 << 20;
+/// For a server that gives up its stop by itself, and so removes its pid file.
+const STOP_GRACE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,6 +51,9 @@ impl Args {
             config.disk = forkwood_chaos::ailments::ailing_disk(&config.data_dir, file)?;
         }
         abort_on_panic();
+        // A disk that hangs may hold this very thread, as when a holder drops its store.
+        let limit = config.stop_timeout();
+        signals::limit_stop(limit + STOP_GRACE, forkwood_server::unfinished_stop(limit));
         let signalled = signals::stop_request()?;
         let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;
         let orphaned = async {

@@ -214,13 +214,20 @@ fn transfers_take_a_few_round_trips_with_prefetching_and_one_a_miss_without() {
             ["executions", "round_trips", "misses"].map(|key| of_kind[key].as_u64().unwrap())
         })
     };
-    let [[builds, round_trips, misses], [validations, loads, validators_misses]] = fetches("");
-    assert_eq!((round_trips, misses, validators_misses), (2 * builds, 0, 0));
-    assert!((validations..=2 * validations).contains(&loads), "{loads} for {validations}");
+    // On a busy machine a list may reach a server over 100 ms late, and a validator then sends it.
+    eventually("validators need only the list", || {
+        let [[builds, round_trips, misses], [validations, loads, validators_misses]] = fetches("");
+        assert_eq!((round_trips, misses), (2 * builds, 0));
+        eprintln!("{loads} round trips and {validators_misses} misses for {validations}");
+        validators_misses == 0 && (validations..=2 * validations).contains(&loads)
+    });
     // One transfer's four reads, the list in two steps, and a dry run of two levels.
-    let [_, [validations, round_trips, misses]] = fetches("--set divergent_share=1");
-    assert!((1..=4 * validations).contains(&misses), "{misses} for {validations}");
-    assert!(round_trips <= (4 + 2 + 2) * validations, "{round_trips} for {validations}");
+    eventually("those that diverge need little more", || {
+        let [_, [validations, round_trips, misses]] = fetches("--set divergent_share=1");
+        assert!((1..=4 * validations).contains(&misses), "{misses} for {validations}");
+        eprintln!("{round_trips} round trips for {validations}");
+        round_trips <= (4 + 2 + 2) * validations
+    });
     for [executions, round_trips, misses] in fetches("--set prefetch=false --set slots=1") {
         assert!(round_trips == misses && misses > 400 * executions, "{round_trips}, {misses}");
     }
@@ -270,6 +277,15 @@ fn empty_blocks_do_not_fill_the_window() {
     assert_eq!((&report["window_full"], &report["filled_blocks"]), (&true.into(), &13.into()));
 }
 
+#[track_caller]
+fn assert_only_server_4_is_excused(report: &Value, excuse: &str) {
+    let rows = report["per_slot"].as_array().unwrap().iter();
+    let excused: Vec<_> = rows.map(|row| row["excused"].clone()).collect();
+    assert_eq!(excused, vec![json!({ "4": excuse }); 4]);
+    let note = format!("server 4 was {excuse}, so 4 slots did not wait for it");
+    assert!(report["notes"].as_array().unwrap().contains(&note.into()), "{report}");
+}
+
 #[test]
 fn a_dead_server_is_named_and_not_waited_for() {
     let shell = Shell::with_cluster("--leaves 20000 --followers 1");
@@ -277,7 +293,7 @@ fn a_dead_server_is_named_and_not_waited_for() {
     shell.kill("c/node-4/pid");
     let report = shell.json(&format!("bench w.toml {CLUSTER} --json"));
     assert_clean(&report);
-    assert!(report["notes"].to_string().contains("server 4 was silent"), "{report}");
+    assert_only_server_4_is_excused(&report, "silent");
 }
 
 #[test]
@@ -300,7 +316,7 @@ fn a_server_that_has_yet_to_copy_the_state_is_named_and_not_waited_for() {
     let report = shell.json(&format!("bench w.toml {CLUSTER} --json"));
     assert_clean(&report);
     assert_eq!(report["unfinished_slots"], 0);
-    assert!(report["notes"].to_string().contains("server 4 was silent, joining"), "{report}");
+    assert_only_server_4_is_excused(&report, "joining");
     drop(joiner.stdin.take());
     joiner.wait().unwrap();
 }

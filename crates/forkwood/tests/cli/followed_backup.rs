@@ -24,7 +24,7 @@ impl Running {
         Self::start(shell, &follow()).current()
     }
 
-    fn current(mut self) -> Self {
+    pub fn current(mut self) -> Self {
         let mut lines = BufReader::new(self.0.stdout.as_mut().unwrap()).lines();
         let is_current = lines.any(|line| line.unwrap().ends_with("is current."));
         assert!(is_current, "{}", self.end().1);

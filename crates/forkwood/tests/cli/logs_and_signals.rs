@@ -71,6 +71,23 @@ fn a_server_stops_while_it_is_still_opening_its_store() {
     assert!(server.wait().unwrap().success());
 }
 
+#[test]
+fn a_server_exits_in_its_set_time_though_its_main_thread_hangs() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok("cluster down --dir c");
+    let config = "c/node-1/server.toml";
+    shell.write(config, format!("stop_timeout_ms = 1000\n{}", shell.read(config)));
+    // To open this never ends.
+    shell.sh("c/node-1", "rm node-1.key && mkfifo node-1.key");
+    let mut server = shell.serve("c/node-1");
+    let pid = || std::fs::read_to_string(shell.path("c/node-1/pid")).unwrap_or_default();
+    eventually("it handles signals", || pid().trim() == server.id().to_string());
+    kill_process(Pid::from_child(&server), Signal::TERM).unwrap();
+    eventually("it ends", || server.try_wait().unwrap().is_some());
+    assert_eq!(server.wait().unwrap().code(), Some(1));
+    assert!(shell.read("c/node-1/log").contains("did not finish stopping within 1s"));
+}
+
 /// Sends SIGTERM to a voter whose disk hangs: once, or until it ends. Gives its exit code.
 fn stop_beside_a_hung_disk(insists: bool) -> Option<i32> {
     let shell = Shell::with_cluster("--voters 1");

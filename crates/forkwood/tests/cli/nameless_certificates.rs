@@ -158,6 +158,8 @@ fn a_removal_ends_the_key_of_a_follower_that_no_leader_can_dial() {
     shell
         .write("c/own.toml", ClientConfig { servers: vec![follower], ..config }.to_toml().unwrap());
     eventually("it serves", || shell.output("tip --cluster c/own.toml", b"").status.success());
+    // It answers reads a moment before the log lists it.
+    until_ready(&shell, 2);
     shell.ok(&format!("admin remove 2 --drop-history {CLUSTER}"));
     eventually("its key has ended", || !admits(&shell, "c", "c/node-2/node-2"));
 }

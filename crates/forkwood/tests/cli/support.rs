@@ -45,11 +45,18 @@ pub fn free_addresses<const N: usize>() -> [String; N] {
 /// A scratch directory in which commands run. Dropping it stops the clusters that they started.
 pub struct Shell {
     dir: TempDir,
+    program: std::sync::Mutex<PathBuf>,
 }
 
 impl Shell {
     pub fn new() -> Self {
-        Self { dir: tempfile::tempdir().unwrap() }
+        Self { dir: tempfile::tempdir().unwrap(), program: PathBuf::from(FORKWOOD).into() }
+    }
+
+    /// Has this program run the commands from now on.
+    pub fn using(&self, program: PathBuf) -> &Self {
+        *self.program.lock().unwrap() = program;
+        self
     }
 
     /// With a cluster in `c/`.
@@ -78,7 +85,7 @@ impl Shell {
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(FORKWOOD);
+        let mut command = Command::new(&*self.program.lock().unwrap());
         command.args(line.split_whitespace()).current_dir(&self.dir).env_remove("FORKWOOD_CLUSTER");
         command.env_remove("FORKWOOD_KEEP_GOING");
         // Or `issue` would dial the hosts that tests make up.

@@ -152,9 +152,18 @@ async fn the_leader_stays_while_the_largest_block_crosses_slow_links_and_disks()
     // slow. No other reason ends the term before the block is on its way, and none at all after that.
     let under_way = until_sent(&rig, origin, SLOW_BYTES_PER_S / 2);
     let crossing = async {
-        under_way.await;
-        let status = rig.status_when(leader, |status| status.leader.is_some()).await?;
-        assert!(status.term <= term + u64::from(status.counters["slow_by_us"] > 0));
+        // It may have recovered by then, so it is watched throughout.
+        let (mut under_way, mut was_slow) = (std::pin::pin!(under_way), false);
+        let status = loop {
+            let is_under_way = tokio::time::timeout(Duration::from_millis(250), &mut under_way);
+            let is_under_way = is_under_way.await.is_ok();
+            let status = rig.status_when(leader, |status| status.leader.is_some()).await?;
+            was_slow |= status.counters["slow_by_us"] > 0;
+            if is_under_way {
+                break status;
+            }
+        };
+        assert!(status.term <= term + u64::from(was_slow));
         Ok(status.term)
     };
     let commit = patiently(|| async { Ok(eventually(|| fork.commit(vec![])).await?) });

@@ -21,6 +21,7 @@ mod power_cuts;
 mod pruning;
 mod racing_commits;
 mod random_faults;
+mod returning;
 mod rig;
 mod sending_on;
 mod set_apart;

@@ -3,14 +3,17 @@
 use crate::rig::{Rig, commit, small_block, three_voters};
 use anyhow::Result;
 use forkwood_chaos::{network::Party, probe::eventually};
-use forkwood_client::{AdminCommand, Client, Fork, ReplayableFork};
+use forkwood_client::{AdminCommand, Client, ClientConfig, Fork, ReplayableFork};
 use forkwood_cluster::local::LocalOptions;
 use forkwood_server::ServerConfig;
 use forkwood_trees::{BlockNumber, Code, Field, Read, ServerId, TreeId, Write};
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// The longest that a client passes over a server that sent it on.
 const BRIEF_SHUN: Duration = Duration::from_millis(1500);
+/// A server waits 5 s for a leader.
+const BEFORE_A_SERVER_GIVES_UP: Duration = Duration::from_millis(4900);
 
 /// Three voters and a follower, of which clients prefer those given.
 async fn rig_with_clients_on(takers: &[ServerId]) -> Result<Rig> {
@@ -133,6 +136,47 @@ async fn a_replayable_fork_does_not_sit_out_its_servers_wait_for_a_leader() -> R
     assert_ne!(fork.server(), 4);
     rig.discard();
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_published_proposal_is_committed_elsewhere_when_its_server_is_cut_off() -> Result<()> {
+    let rig = rig_with_clients_on(&[ServerId(4)]).await?;
+    let client = rig.probe.client();
+    let fork = client.on(4).fork(None).await?;
+    fork.write(Write::default().with(TreeId::NOTES, [Field::from(1)])).await?;
+    let id = fork.seal().await?.id;
+    client.publish_proposal(id).await?;
+    rig.network.partition(&[ServerId(4)]);
+    let block = timeout(BEFORE_A_SERVER_GIVES_UP, client.commit_proposal(id, vec![])).await??;
+    assert_eq!(block, rig.probe.tip().await?);
+    rig.discard();
+    Ok(())
+}
+
+/// Whether a plain fork's commit ends before its server would have given up by itself.
+async fn a_plain_fork_is_given_up_soon(edit: fn(&mut ClientConfig)) -> Result<bool> {
+    let rig = Rig::new(LocalOptions { followers: 1, ..three_voters() }).await?;
+    let mut config = rig.admin.clone();
+    edit(&mut config);
+    let client = Client::connect(&config).await?;
+    let fork = eventually(async || client.on(4).fork(None).await).await?;
+    rig.network.partition(&[ServerId(4)]);
+    let ended = timeout(BEFORE_A_SERVER_GIVES_UP, fork.commit(vec![])).await;
+    rig.discard();
+    Ok(ended.is_ok_and(|verdict| verdict.unwrap_err().code == Code::ForkNotFound))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_fork_sits_out_a_break_no_longer_than_a_silence() -> Result<()> {
+    assert!(a_plain_fork_is_given_up_soon(|config| config.resume_ms = 900).await?);
+    Ok(())
+}
+
+/// Its writes are on that server alone, so by default it would rather wait than lose them.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it sat the break out"]
+async fn a_plain_fork_is_given_up_soon_by_default() {
+    assert!(a_plain_fork_is_given_up_soon(|_| {}).await.unwrap(), "it sat the break out");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -47,6 +47,8 @@ pub const PUBLISH_KEYS_PATH: &str = "/forkwood.v1.Forkwood/PublishKeys";
 pub const GET_KEYS_PATH: &str = "/forkwood.v1.Forkwood/GetKeys";
 /// On a request: refuse it if you have been behind for this long, as other servers may not be.
 pub const MAX_LAG_HEADER: &str = "forkwood-max-lag-ms";
+/// On a `Fork` call: it builds no block of its own, whatever its role allows.
+pub const NO_BUILDING_HEADER: &str = "forkwood-no-building";
 /// On a request: refuse it unless this is your cluster's name.
 pub const CLUSTER_HEADER: &str = "forkwood-cluster-bin";
 /// On a request: refuse it unless this is your id.

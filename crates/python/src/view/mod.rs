@@ -6,6 +6,7 @@ use crate::errors::raise;
 use crate::open::Open;
 use crate::results::{ByTree, Bytes};
 use crate::state::{Writable, Writer};
+use dry_run::Kind;
 use forkwood_client::ExecutorView;
 use forkwood_trees::{Field, Result};
 use futures::future::{FutureExt, TryFutureExt, try_join_all};
@@ -98,7 +99,11 @@ impl View {
     }
 
     fn dry_run(&self, transactions: &Bound<PyAny>, execute: &Bound<PyAny>) -> Returned {
-        dry_run::run(&self.context, self.with(Clone::clone)?, transactions, execute)
+        dry_run::run(&self.context, self.with(Clone::clone)?, Kind::Whole, transactions, execute)
+    }
+
+    fn dry_run_in_parts(&self, transactions: &Bound<PyAny>, execute: &Bound<PyAny>) -> Returned {
+        dry_run::run(&self.context, self.with(Clone::clone)?, Kind::InParts, transactions, execute)
     }
 
     fn load(&self, py: Python, keys: &Bound<PyAny>) -> Returned {

@@ -9,7 +9,7 @@ use crate::{
         effect::effect,
         pace::{Allowance, Pace, Timed},
         recent::Recent,
-        watched,
+        version, watched,
     },
     schema::{
         consensus::{self, Action, Entry, LogId},
@@ -40,6 +40,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Applier {
     me: ServerId,
+    config: Option<Arc<ReplicaConfig>>,
     pub store: watch::Sender<Option<Store>>,
     pub position: watch::Sender<Arc<Position>>,
     pub recent: watch::Sender<Recent>,
@@ -77,10 +78,11 @@ pub struct Digest {
 }
 
 impl Applier {
-    pub fn new(config: &ReplicaConfig) -> Self {
+    pub fn new(config: &Arc<ReplicaConfig>) -> Self {
         let (log_keep_bytes, revocations) = (config.log_keep_bytes, config.revocations.clone());
         let take_limits = config.take_limits.clone();
-        Self { me: config.id, log_keep_bytes, revocations, take_limits, ..Self::default() }
+        let (me, config) = (config.id, Some(config.clone()));
+        Self { me, config, log_keep_bytes, revocations, take_limits, ..Self::default() }
     }
 
     pub fn position(&self) -> Arc<Position> {
@@ -249,6 +251,9 @@ impl Applier {
         }
         let is_repeat = consensus::is_repeat(entry, &store).await?;
         let (next, command) = effect(&position, entry, is_repeat, &store).await?;
+        if let Some(config) = &self.config {
+            version::hear(config, next.registry.version).await?;
+        }
         let verdict = store.apply(next.stamp(), &command, peers).await?;
         if next.admits(self.me, &position) {
             store.end_proposals("its server had it while it was no member of the cluster");
@@ -309,4 +314,34 @@ fn a_state_whose_map_has_missed_an_entry_agrees_with_no_other() {
         applier.digest_up_to(0)
     };
     assert!(digest(2) == digest(2) && digest(1) != digest(2));
+}
+
+#[tokio::test]
+async fn a_program_that_is_too_old_stops_before_the_raise_unless_that_was_refused() {
+    use crate::schema::consensus::{Leadership, Submission};
+    let (dir, options) = (tempfile::tempdir().unwrap(), forkwood_store::Options::default());
+    Store::create(dir.path(), &Default::default(), 2, &options, &|_| ()).unwrap();
+    let config = ReplicaConfig::new("test".into(), ServerId(1), dir.path().into(), Vec::new());
+    let applier = Applier::new(&config.into());
+    applier.install(Store::open(dir.path(), options).unwrap(), Position::default());
+    let apply = async |index, action| {
+        let submission = Submission { origin: ServerId(1), nonce: 0, action };
+        let log_id = LogId::new(Leadership { term: 1, node_id: ServerId(1) }, index);
+        let entry = Entry { log_id, payload: openraft::EntryPayload::Normal(submission) };
+        applier.try_apply(&entry, &forkwood_store::NoPeers, &mut None).await
+    };
+    let version = forkwood_store::ClusterVersion(99);
+    let raise = |id| Action::RaiseClusterVersion { attempt: AttemptId(id), version };
+    apply(0, Action::Chain(Command::Fence { attempt: AttemptId(1) })).await.unwrap();
+    apply(1, raise(1)).await.unwrap();
+    let refusal = apply(2, raise(2)).await.unwrap_err();
+    assert!(refusal.message.contains("needs Forkwood 0.99") && refusal.code != Code::Corrupt);
+    assert_eq!(applier.applied(), 2);
+    assert!(
+        Position::from_stamp(&applier.store().unwrap().stamp())
+            .unwrap()
+            .registry
+            .version
+            .is_first()
+    );
 }

@@ -16,6 +16,7 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
         )));
     }
     found.check_is_finished()?;
+    config.store.version.raise(found.superblock.version);
     found.check_is_mounted()?;
     if config.store.archive {
         found.check_history_is_mounted()?;
@@ -28,7 +29,9 @@ pub fn check_is_own(config: &ReplicaConfig) -> Result<()> {
     match Store::stamp_in(&config.data_dir, &config.store) {
         Err(error) if error.code == Code::Corrupt => found.check_is_replaceable(&config.cluster)?,
         stamp => {
-            if Position::of_stamp(&stamp?, config)?.registry.is_altered {
+            let registry = Position::of_stamp(&stamp?, config)?.registry;
+            registry.version.check_is_supported(config.data_dir.display())?;
+            if registry.is_altered {
                 return Err(Code::InvalidArgument.because(format!(
                     "{} was restored to a state that this cluster may never have had, so only a new \
                      cluster can be founded on it. To join this one, move it aside",

@@ -13,4 +13,5 @@ pub mod pace;
 pub mod recent;
 pub mod succession;
 pub mod survivors;
+pub mod version;
 pub mod watched;

@@ -9,17 +9,19 @@ use crate::{
     schema::{codec, leaps, position::Position, registry::Registry},
 };
 use forkwood_control::Map;
-use forkwood_store::{Command, Store};
+use forkwood_store::{ClusterVersion, Command, Store, superblock::Superblock};
 use forkwood_trees::{BlockNumber, Code, Result};
 use std::sync::Arc;
 
 /// A founder's first position, and the command that it is saved with.
 pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Command)> {
-    let mut position = Position::founding(config, store)?;
     if store.stamp().is_empty() {
-        return Ok((position, Command::Nothing));
+        return Ok((Position::founding(config, store, ClusterVersion::NEWEST)?, Command::Nothing));
     }
     let (before, next) = (Position::from_stamp(&store.stamp())?, store.chain().next_number);
+    // A restore raises nothing, so the program before this one can still run the new cluster.
+    let restored = Superblock::of_directory(&config.data_dir)?.version.max(before.registry.version);
+    let mut position = Position::founding(config, store, restored.max(ClusterVersion::OLDEST))?;
     if before.cluster == config.cluster {
         // A founding was cut short after this step, and a leap is not taken twice.
         return Ok((if next.series() > 0 { before } else { position }, Command::Nothing));

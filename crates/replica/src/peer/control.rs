@@ -2,6 +2,7 @@
 
 use crate::schema::consensus::LogId;
 use forkwood_control::{Dues, Heartbeat, Inventory, Orders, RollCall, Silence};
+use forkwood_store::ClusterVersion;
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -44,6 +45,7 @@ pub struct HolderFigures {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Briefing {
     pub leader: ServerId,
+    pub version: ClusterVersion,
     /// The last entry that the leader has applied.
     pub applied: Option<LogId>,
     /// For a fork server: the holders that do not answer.

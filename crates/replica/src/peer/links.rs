@@ -1,15 +1,16 @@
 //! Connections to peers, and which of them have stopped answering.
 
 use super::{
-    ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request, VERSION,
+    ENTRY_BYTES_HEADER, MAX_MESSAGE_BYTES, Request,
     dial::Dialer,
     full_packets::{PacketSize, pad, unpad},
     pieces,
-    proto::{Envelope, peer_client::PeerClient},
+    proto::{Envelope, Piece, peer_client::PeerClient},
     pull::{DISTANCE, Pieces, pull},
 };
 use crate::{
     ReplicaConfig,
+    durable::version,
     schema::{codec, config::AdmitPeer, consensus::Voters, position::Position},
 };
 use bytes::{Bytes, BytesMut};
@@ -17,7 +18,7 @@ use forkwood_proto::wire::Names;
 use forkwood_spread::connection::{
     self, Connection, DELIVERY_TIMEOUT, Opening, Recipient, RoundSize,
 };
-use forkwood_store::{Holder, Store, peers};
+use forkwood_store::{ClusterVersion, Holder, Store, peers};
 use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -53,8 +54,8 @@ pub enum Lane {
 struct Link {
     address: String,
     lanes: HashMap<Lane, Channel>,
-    /// By [`RoundSize`]. Each comes with the founding that it was introduced with.
-    bare: [Option<(Connection, Bytes)>; 2],
+    /// By [`RoundSize`]. Each comes with the envelope that it was introduced with.
+    bare: [Option<(Connection, Envelope)>; 2],
     /// When each [`Way`] last carried [full packets](super::full_packets).
     proved: [Option<Instant>; 2],
     cut: CancellationToken,
@@ -76,6 +77,11 @@ pub trait Answerer: Send + Sync {
 
     /// Refuses what a caller with this name in its certificate may not ask yet.
     fn screen(&self, from: ServerId, name: Option<&str>, request: &Request) -> Result<()>;
+
+    /// Whether this caller's word on the cluster's version counts.
+    fn believes(&self, from: ServerId, name: Option<&str>) -> bool {
+        self.screen(from, name, &Request::Store(Bytes::new())).is_ok()
+    }
 
     async fn answer(self: Arc<Self>, from: ServerId, request: Request) -> Result<Bytes>;
 
@@ -227,8 +233,9 @@ impl Links {
         if let Some(bytes) = request.entry_bytes(bytes) {
             call.metadata_mut().insert(ENTRY_BYTES_HEADER, bytes.into());
         }
-        let reply = within(to, timeout, &cut, client(channel).call(call)).await;
-        Ok(reply?.into_inner().data)
+        let reply = within(&self.config, to, timeout, &cut, client(channel).call(call)).await?;
+        let Piece { data, version, .. } = reply.into_inner();
+        version::hear(&self.config, ClusterVersion(version)).await.map(|()| data)
     }
 
     /// The address that another server with this one's id gives as its own, if one answers there.
@@ -270,7 +277,10 @@ impl Links {
         let call = |body: Bytes| async move {
             self.bare(to, RoundSize::Small)?.call(Recipient::Server, &body).await
         };
-        self.with_full_packets(to, Way::Bare, request, call).await
+        match self.with_full_packets(to, Way::Bare, request, call).await {
+            Err(refusal) => Err(version::heed(&self.config, refusal).await),
+            reply => reply,
+        }
     }
 
     pub fn keep_open_for_large_rounds(&self, to: ServerId) {
@@ -298,8 +308,8 @@ impl Links {
     pub fn bare(&self, to: ServerId, size: RoundSize) -> Result<Connection> {
         let envelope = self.empty_envelope(to);
         let mut link = self.link(to)?;
-        if let Some((open, founding)) = &link.bare[size as usize]
-            && *founding == envelope.founding
+        if let Some((open, introduction)) = &link.bare[size as usize]
+            && *introduction == envelope
             && open.renew()
         {
             return Ok(open.clone());
@@ -314,7 +324,7 @@ impl Links {
         };
         let dialer = Dialer { delivery_timeout: DELIVERY_TIMEOUT, ..self.dialer(&link) };
         let started = Connection::start(opening, dialer.connect());
-        link.bare[size as usize] = Some((started.clone(), envelope.founding));
+        link.bare[size as usize] = Some((started.clone(), envelope));
         Ok(started)
     }
 
@@ -329,11 +339,14 @@ impl Links {
         let ((channel, cut), envelope) =
             (self.channel(to, lane)?, self.envelope(to, codec::encode(request).into()));
         let pieces = if self.config.store.mirror {
-            within(to, timeout + DISTANCE, &cut, pull(channel, envelope)).await?
+            within(&self.config, to, timeout + DISTANCE, &cut, pull(channel, envelope)).await?
         } else {
-            within(to, timeout, &cut, client(channel).fetch(envelope)).await?.into_inner().boxed()
+            within(&self.config, to, timeout, &cut, client(channel).fetch(envelope))
+                .await?
+                .into_inner()
+                .boxed()
         };
-        Ok(Incoming { from: to, pieces, cut })
+        Ok(Incoming { config: self.config.clone(), from: to, pieces, cut })
     }
 
     fn envelope(&self, to: ServerId, body: Bytes) -> Envelope {
@@ -344,7 +357,9 @@ impl Links {
     fn empty_envelope(&self, to: ServerId) -> Envelope {
         let position = self.position.borrow();
         Envelope {
-            version: VERSION,
+            version: self.config.store.version.get().0,
+            oldest: ClusterVersion::OLDEST.0,
+            newest: ClusterVersion::NEWEST.0,
             cluster: self.config.cluster.clone(),
             founding: Bytes::copy_from_slice(&position.founding),
             from: self.config.id.0,
@@ -404,6 +419,7 @@ fn client(channel: Channel) -> PeerClient<Channel> {
 
 /// A reply on its way.
 pub struct Incoming {
+    config: Arc<ReplicaConfig>,
     from: ServerId,
     pieces: Pieces,
     cut: CancellationToken,
@@ -412,8 +428,11 @@ pub struct Incoming {
 impl Incoming {
     pub async fn bytes(mut self) -> Result<Bytes> {
         let mut whole = BytesMut::new();
-        while let Some(piece) = within(self.from, STALL, &self.cut, self.pieces.try_next()).await? {
+        while let Some(piece) =
+            within(&self.config, self.from, STALL, &self.cut, self.pieces.try_next()).await?
+        {
             if whole.is_empty() {
+                version::hear(&self.config, ClusterVersion(piece.version)).await?;
                 whole.reserve((piece.total_bytes as usize).min(MAX_MESSAGE_BYTES));
             }
             whole.extend_from_slice(&piece.data);
@@ -426,6 +445,7 @@ impl Incoming {
 }
 
 async fn within<T>(
+    config: &ReplicaConfig,
     to: ServerId,
     timeout: Duration,
     cut: &CancellationToken,
@@ -433,8 +453,10 @@ async fn within<T>(
 ) -> Result<T> {
     match tokio::time::timeout(timeout, cut.run_until_cancelled(call)).await {
         Ok(Some(Ok(reply))) => Ok(reply),
-        Ok(Some(Err(status))) => Err(codec::decode("", status.details())
-            .unwrap_or_else(|_| unreachable(to, status.message()))),
+        Ok(Some(Err(status))) => Err(match codec::decode("", status.details()) {
+            Ok(refusal) => version::heed(config, refusal).await,
+            Err(_) => unreachable(to, status.message()),
+        }),
         Ok(None) | Err(_) => Err(unreachable(to, "it does not answer")),
     }
 }

@@ -72,8 +72,9 @@ pub enum Request {
     ReadIndex(Asker, Option<Digest>),
     /// To the leader: the count of entries after which it has taken effect, as `u64`.
     Admin(Order),
-    /// Committed entries, waiting briefly for the first: [`Feed`].
-    Entries { from: u64 },
+    /// Committed entries, waiting briefly for the first: [`Feed`]. A server that hears of
+    /// publications `may_restore` their steps.
+    Entries { from: u64, may_restore: bool },
     /// All the load reports that the sender knows: those that the receiver does, as a
     /// [`GossipTable`]. `voters` are as in [`Request::Probe`], which no follower sends.
     LoadReports { table: GossipTable, voters: Voters },
@@ -214,4 +215,6 @@ pub struct Feed {
     /// Whether the sender hears the leader and can ask it, directly or through its own relay.
     pub in_touch: bool,
     pub leader: Option<Leadership>,
+    /// As in [`Abridged`], or empty if the entries are whole.
+    pub publications: Vec<Option<PublicationId>>,
 }

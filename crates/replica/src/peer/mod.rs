@@ -10,7 +10,7 @@ mod serving;
 
 pub use control::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, ToLeader};
 pub use dial::Socket;
-pub use links::{Answerer, Incoming, Lane, Links, Readable};
+pub use links::{Answerer, Lane, Links, Readable};
 pub use message::{Abridged, Asker, Ballot, Feed, Footprint, Health, LOG_HOLD, Receipt, Request};
 pub use serving::{PeerName, PeerService};
 
@@ -18,9 +18,6 @@ pub use serving::{PeerName, PeerService};
 pub mod proto {
     tonic::include_proto!("forkwood.peer.v1");
 }
-
-/// Goes up with every change to a message, to a log entry or to what applying one does.
-pub const VERSION: u32 = 6;
 
 /// Gives the size of an entry that is sent to the leader, which can then wait for room to read it.
 pub const ENTRY_BYTES_HEADER: &str = "forkwood-entry-bytes";

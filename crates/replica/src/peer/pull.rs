@@ -24,6 +24,10 @@ pub(super) async fn pull(channel: Channel, envelope: Envelope) -> Result<Pieces,
     };
     let request = PullRequest { body: envelope.encode_to_vec() };
     let pieces = ForkwoodClient::new(channel).pull(request).await.map_err(as_a_peers)?;
-    let piece = |PullPiece { total_bytes, data }| Piece { total_bytes, data: data.into() };
+    let piece = |PullPiece { total_bytes, data, version }| Piece {
+        total_bytes,
+        data: data.into(),
+        version,
+    };
     Ok(pieces.into_inner().map_ok(piece).map_err(as_a_peers).boxed())
 }

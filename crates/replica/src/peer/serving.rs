@@ -1,18 +1,19 @@
 //! Takes peers' requests off the wire, and refuses strangers.
 
 use super::{
-    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Readable, Request, Socket, VERSION,
-    full_packets, pieces,
+    Answerer, Links, MAX_MESSAGE_BYTES, PIECE_BYTES, Readable, Request, Socket, full_packets,
+    pieces,
     proto::{
         Envelope, Piece,
         peer_server::{Peer, PeerServer},
     },
 };
-use crate::schema::codec;
+use crate::{durable::version, schema::codec};
 use bytes::Bytes;
 use forkwood_sched::when_woken;
 use forkwood_spread::connection::{self, Recipient};
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_store::ClusterVersion;
+use forkwood_trees::{Code, Error, Result, ServerId};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prost::Message;
 use std::sync::{Arc, OnceLock, atomic::Ordering};
@@ -48,7 +49,7 @@ impl PeerService {
     pub async fn serve_rpc(&self, socket: impl Socket) -> std::io::Result<()> {
         let caller = &OnceLock::new();
         let meet = |introduction| {
-            // One that is garbled is refused for its version.
+            // One that is garbled is refused for its cluster.
             let caller = caller.get_or_init(|| Envelope::decode(introduction).unwrap_or_default());
             move |recipient, body| self.answer(caller, recipient, body)
         };
@@ -68,14 +69,27 @@ impl PeerService {
         })
     }
 
+    fn version(&self) -> ClusterVersion {
+        self.answerer.links().config.store.version.get()
+    }
+
     pub(crate) async fn serve(&self, envelope: Envelope) -> Result<Bytes> {
         self.answer(&envelope, Recipient::Server, envelope.body.clone()).await
     }
 
     async fn answer(&self, caller: &Envelope, recipient: Recipient, body: Bytes) -> Result<Bytes> {
-        admit(self.answerer.links(), caller)?;
-        let from = ServerId(caller.from);
-        let name = self.caller.as_ref().map(|name| &*name.0);
+        let (links, from) = (self.answerer.links(), ServerId(caller.from));
+        let (name, said) = (self.caller.as_ref().map(|it| &*it.0), ClusterVersion(caller.version));
+        admit(links, caller)?;
+        // A query leaves nothing on the disk, and must not wait for it.
+        if recipient == Recipient::Server
+            && said > self.version()
+            && self.answerer.believes(from, name)
+            && let Err(error) = version::hear(&links.config, said).await
+        {
+            return Err(unfit(links, &error.message));
+        }
+        check_versions(links, caller)?;
         let reply = if recipient == Recipient::Server {
             let mut padding = &body[..];
             let request = codec::take("a peer's request", &mut padding)?;
@@ -112,7 +126,7 @@ impl Peer for PeerService {
                 codec::copying(pieces.len() * PIECE_BYTES, move || pieces.concat()).into();
         }
         let data = service.reply(envelope).await?;
-        Ok(Response::new(Piece { total_bytes: data.len() as u64, data }))
+        Ok(Response::new(Piece { total_bytes: data.len() as u64, data, version: self.version().0 }))
     }
 
     async fn fetch(
@@ -121,19 +135,17 @@ impl Peer for PeerService {
     ) -> Result<Response<Self::FetchStream>, Status> {
         let service = self.for_caller(request.extensions().get().cloned());
         let data = service.reply(request.into_inner()).await?;
-        let total_bytes = data.len() as u64;
-        let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data }));
+        let (total_bytes, version) = (data.len() as u64, self.version().0);
+        let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data, version }));
         Ok(Response::new(stream::iter(pieces).boxed()))
     }
 }
 
 fn admit(links: &Links, envelope: &Envelope) -> Result<()> {
-    let Envelope { version, cluster, founding, to, .. } = envelope;
+    let Envelope { cluster, founding, to, .. } = envelope;
     let (config, position) = (&links.config, links.position.borrow());
     let both_have_state = !founding.is_empty() && !position.founding.is_empty();
-    let mismatch = if *version != VERSION {
-        format!("speaks peer protocol {VERSION}, not {version}")
-    } else if *cluster != config.cluster {
+    let mismatch = if *cluster != config.cluster {
         format!("belongs to the cluster `{}`, not to `{cluster}`", config.cluster)
     } else if both_have_state && *founding != position.founding {
         "was founded with another genesis, history or set of voters".to_owned()
@@ -143,4 +155,28 @@ fn admit(links: &Links, envelope: &Envelope) -> Result<()> {
         return Ok(());
     };
     Err(Code::PermissionDenied.because(format!("server {} {mismatch}", config.id)))
+}
+
+/// Both programs must support the cluster's version, as far as either knows it.
+fn check_versions(links: &Links, caller: &Envelope) -> Result<()> {
+    let [said, oldest, newest] = [caller.version, caller.oldest, caller.newest].map(ClusterVersion);
+    let at = said.max(links.config.store.version.get());
+    if let Err(error) = at.check_is_supported(version::CLUSTER) {
+        Err(unfit(links, &error.message))
+    } else if at > newest || said.max(oldest) < ClusterVersion::OLDEST {
+        // A caller that only lags learns the version from this, and its next call passes.
+        Err(Code::PermissionDenied.because(at.needs(version::CLUSTER)))
+    } else if at < oldest {
+        Err(Code::PermissionDenied.because(format!(
+            "the cluster has yet to reach version {oldest}: run Forkwood {} until it has",
+            oldest.release()
+        )))
+    } else {
+        Ok(())
+    }
+}
+
+/// The caller is not at fault, and may turn to another server.
+fn unfit(links: &Links, why: &str) -> Error {
+    Code::Unavailable.because(format!("server {} cannot take part: {why}", links.config.id))
 }

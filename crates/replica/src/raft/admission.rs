@@ -265,13 +265,18 @@ mod tests {
         it.take_answer(ServerId(1), log(0, &[&[1]]), Some("node-1".into()));
         let passes = |name, request| it.screen(ServerId(1), Some(name), &request).is_ok();
         let hail = || Request::Hail { address: "forger:1".into() };
-        for request in [Request::Store(<_>::default()), Request::Entries { from: 0 }] {
+        for request in
+            [Request::Store(<_>::default()), Request::Entries { from: 0, may_restore: true }]
+        {
             assert!(passes("node-1", request.clone()) && !passes("node-5", request));
         }
         assert!(!passes("node-5", Request::Chosen(log(9, &[&[5]]).last.unwrap())));
         assert!(!passes("node-1", hail()) && passes("node-5", Request::Ping));
         it.is_open.store(true, Release);
-        assert!(passes("node-5", hail()) && passes("node-5", Request::Entries { from: 0 }));
+        assert!(
+            passes("node-5", hail())
+                && passes("node-5", Request::Entries { from: 0, may_restore: true })
+        );
     }
 
     #[test]

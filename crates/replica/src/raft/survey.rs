@@ -1,7 +1,7 @@
 //! The rule by which a starting voter learns what it may have forgotten. Pure, and model-checked.
 //!
 //! An old disk looks like a good one, so every start is treated as a loss of votes and entries.
-//! `docs/reference/internals.md` argues each clause.
+//! `journal/catching-up.md` argues each clause.
 
 use crate::{
     schema::{

@@ -1,7 +1,7 @@
 //! The rule by which a change of voters may begin. Pure, and model-checked.
 //!
 //! A survey of the old voters must always learn of the change, though removed servers are wiped
-//! and a minority of the rest loses its disks. `docs/reference/internals.md` argues each clause.
+//! and a minority of the rest loses its disks. `journal/earlier-voters.md` argues each clause.
 
 use crate::schema::consensus::{Voters, are_majority};
 use forkwood_trees::ServerId;

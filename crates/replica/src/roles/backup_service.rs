@@ -3,6 +3,7 @@
 use crate::{
     Credential, Role,
     durable::backup::{BackupRequest, Batch, Decided, board::check_name},
+    durable::version::CLUSTER,
     raft::{Host, lost},
     roles::{feed, voter},
     schema::{
@@ -28,8 +29,12 @@ pub async fn answer(node: &Host, request: &[u8], by: Option<&Credential>) -> Res
     }
     let malformed = |_| Code::InvalidArgument.because("that request is no part of a backup");
     let reply = match codec::decode("a backup's request", request).map_err(malformed)? {
-        BackupRequest::Entries { founding, from, newest, last_term } => {
-            codec::encode(&batch(node, founding, (from, last_term), newest).await?)
+        BackupRequest::Entries { founding, from, newest, last_term, supports } => {
+            let batch = batch(node, founding, (from, last_term), newest).await?;
+            if batch.version > supports {
+                return Err(Code::PermissionDenied.because(batch.version.needs(CLUSTER)));
+            }
+            codec::encode(&batch)
         }
         BackupRequest::HoldLog => {
             node.oversight.lock().copied_at = Some(Instant::now());
@@ -105,7 +110,8 @@ async fn batch(
         entries.push(Decided { founding: founding.clone(), entry, block });
     }
     let is_current = confirmed.is_some_and(|count| from + entries.len() as u64 >= count);
-    Ok(Batch { entries, keeps_up: confirmed.is_some(), is_current })
+    let version = node.config.store.version.get();
+    Ok(Batch { entries, version, keeps_up: confirmed.is_some(), is_current })
 }
 
 async fn block_won_by(node: &Host, entry: &Entry) -> Result<Option<BlockNumber>> {

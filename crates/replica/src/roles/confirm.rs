@@ -120,7 +120,10 @@ async fn a_voter_that_has_applied_true_entries_after_lost_ones_is_not_confirmed(
         let ReplicaConfig { data_dir, store: options, .. } = &*voter.config;
         Store::create(data_dir, &genesis, 4, options, &|_| ()).unwrap();
         let store = Store::open(data_dir, options.clone()).unwrap();
-        voter.applier.install(store.clone(), Position::founding(&voter.config, &store).unwrap());
+        voter.applier.install(
+            store.clone(),
+            Position::founding(&voter.config, &store, <_>::default()).unwrap(),
+        );
         for entry in (1..).zip(applied).map(entry) {
             voter.applier.apply(&entry, &NoPeers).await;
         }

@@ -2,7 +2,11 @@
 
 use crate::schema::{consensus::Action, histories::Declared, position::Position};
 use crate::{
-    Member, durable::first_archives, raft::Host, roles::submit::submit, state::node::blocking,
+    Member,
+    durable::first_archives,
+    raft::Host,
+    roles::submit::{commit_ahead, submit},
+    state::node::blocking,
 };
 use forkwood_store::{
     Store,
@@ -13,6 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 const NAMESAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(50);
 const DECLARE_EVERY: Duration = Duration::from_secs(1);
 
 /// A follower joins by being started. Once removed, it stays out until it is started again.
@@ -119,6 +124,27 @@ pub async fn keep_archive_declared(node: Arc<Host>) {
     }
 }
 
+/// Its history waits for this, also while it catches up.
+pub async fn keep_announcing_blocks(node: Arc<Host>) {
+    loop {
+        let is_archive = node.applier.store().is_ok_and(|it| it.is_archive());
+        let _or_next_time = announce_blocks(&node).await;
+        tokio::time::sleep(if is_archive { ANNOUNCE_EVERY } else { DECLARE_EVERY }).await;
+    }
+}
+
+async fn announce_blocks(node: &Host) -> Result<()> {
+    // A store that is held cannot be replaced, and there may be no leader for long.
+    let Some((history, blocks)) = node.applier.store()?.blocks_to_announce().await? else {
+        return Ok(());
+    };
+    let takes = Action::HistoryTakes { id: node.me.id, history, blocks: blocks.clone() };
+    if commit_ahead(node, takes).await {
+        node.applier.store()?.note_announced(&blocks);
+    }
+    Ok(())
+}
+
 async fn news_of_archive(node: &Host) -> Option<Action> {
     let (id, store, position) = (node.me.id, node.applier.store().ok()?, node.applier.position());
     if !position.followers.contains_key(&id) && position.voters.get_node(&id).is_none() {
@@ -142,7 +168,7 @@ async fn news_of_archive(node: &Host) -> Option<Action> {
     let (declared, intake) = (Declared::of(shown.as_ref()?)?, shown?.intake);
     let known = position.registry.histories.get(&id);
     let is_news = known.is_none_or(|known| known.after(&declared, Some(&intake)) != *known);
-    is_news.then_some(Action::HistoryHas { id, declared, intake })
+    is_news.then_some(Action::HistoryHas { id, declared, intake: intake.into() })
 }
 
 /// Whether this voter was once a follower, as every archive of the old releases was. Those left no

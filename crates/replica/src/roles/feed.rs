@@ -10,9 +10,9 @@ use crate::{
         consensus::{self, Entry},
         position::Position,
     },
-    upkeep::{pulls::Pulls, relay},
+    upkeep::{abridge, pulls::Pulls, relay},
 };
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, Error, Result, ServerId};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -88,9 +88,17 @@ async fn step(node: &Arc<Host>, short_since: &mut Option<Instant>) -> bool {
 
 /// Entries of another history must not be applied to this one, whichever of the two was given up.
 async fn ask(node: &Host, relay: ServerId, own: &Position) -> Result<Feed> {
-    let request = Request::Entries { from: own.applied() };
-    let reply = node.links.fetch(relay, Lane::Log, &request, TIMEOUT).await?;
-    let feed: Feed = codec::decode("a relay's entries", &reply.bytes().await?)?;
+    let fetch = async |may_restore| {
+        let request = Request::Entries { from: own.applied(), may_restore };
+        let reply = node.links.fetch(relay, Lane::Log, &request, TIMEOUT).await?;
+        let feed = codec::decode("a relay's entries", &reply.bytes().await?)?;
+        Ok::<_, Error>(abridge::restore_feed(node, feed))
+    };
+    let malformed = || Code::Unavailable.because(format!("server {relay} has left out steps"));
+    let feed = match fetch(true).await? {
+        Some(feed) => feed,
+        None => fetch(false).await?.ok_or_else(malformed)?,
+    };
     // A relay hands an entry on while it is still applying it.
     let lacks_voters = node.me.role == Role::Follower
         && feed.membership < own.membership()
@@ -157,7 +165,8 @@ pub async fn answer_at_once(node: &Host, from: u64) -> Result<Feed> {
         drop_refused_steps(node, entries.as_deref_mut().unwrap_or_default()).await?;
     }
     let (membership, in_touch) = (node.applier.position().membership(), node.can_relay());
-    Ok(Feed { entries, previous, membership, committed, in_touch, leader: *node.leader.borrow() })
+    let (leader, publications) = (*node.leader.borrow(), Vec::new());
+    Ok(Feed { entries, previous, membership, committed, in_touch, leader, publications })
 }
 
 /// An attempt keeps its first verdict, so one that this server has refused makes no block anywhere.

@@ -70,6 +70,10 @@ impl Answerer for Door {
         Ok(())
     }
 
+    fn believes(&self, _: ServerId, _: Option<&str>) -> bool {
+        false
+    }
+
     async fn answer(self: Arc<Self>, _: ServerId, request: Request) -> Result<Bytes> {
         use codec::encode;
         let node = &self.node;
@@ -86,7 +90,7 @@ impl Answerer for Door {
                 node.oversight.lock().mirror_copied_at = Some(std::time::Instant::now());
                 encode(&())
             }
-            Request::Entries { from } => encode(&decided_entries(node, from).await?),
+            Request::Entries { from, .. } => encode(&decided_entries(node, from).await?),
             Request::Publications { known } => {
                 let store = node.applier.store()?;
                 let news = timeout(PUBLICATIONS_POLL, store.publications_for_mirror(&known));
@@ -169,7 +173,7 @@ pub fn error_in(status: tonic::Status) -> Error {
 pub async fn is_left_behind(node: &Node) -> bool {
     learn_members(node, relay::upstream(node)).await;
     let position = node.applier.position();
-    let request = Request::Entries { from: position.applied() };
+    let request = Request::Entries { from: position.applied(), may_restore: false };
     let members = node.roster.members(&position, &node.config);
     let voters = members.iter().filter(|it| it.role == Role::Voter);
     let ask = |it: &Member| node.links.call::<Feed>(it.id, Lane::Log, &request, ANSWER_TIMEOUT);

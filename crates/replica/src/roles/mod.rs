@@ -15,5 +15,6 @@ pub mod lacked_history;
 pub mod mirror;
 pub mod receipts;
 pub mod revoke;
+pub mod stopping;
 pub mod submit;
 pub mod voter;

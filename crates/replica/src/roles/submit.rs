@@ -35,6 +35,15 @@ pub async fn submit_as(node: &Host, leader: Leadership, action: Action) -> Verdi
     submit_on(node, action, Terms { by: None, under: Some(leader) }).await
 }
 
+/// Offers an action once, and says whether the voters have committed it. That does not wait for this
+/// server, which may be far behind.
+pub async fn commit_ahead(node: &Host, action: Action) -> bool {
+    let submission = Submission { origin: node.me.id, nonce: rand::random(), action };
+    let sent =
+        async { send(node, node.leader_other_than(None).await, submission, None, None).await };
+    node.within(TIMEOUT, Box::pin(sent)).await == Ok(true)
+}
+
 #[derive(Clone, Copy)]
 struct Terms<'a> {
     by: Option<&'a str>,

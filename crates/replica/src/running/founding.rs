@@ -9,7 +9,7 @@ use crate::{
     raft::{Files, voters_file},
     schema::position::Position,
 };
-use forkwood_store::{Contents, Holder, NoPeers, Options, RAFT, Store, Work};
+use forkwood_store::{Contents, Holder, NoPeers, Options, RAFT, Store, Work, raise_version};
 use forkwood_trees::{Code, Error, Genesis, Result};
 
 /// Creates a founding server's data. It blocks. A store that is there already is kept, and must be
@@ -106,6 +106,7 @@ pub fn found_with(
         ));
     }
     claim.begin(Work::Found, "")?;
+    raise_version(&claim.disk, dir, position.registry.version)?;
     let stamp = async {
         store.apply(position.stamp(), &command, &NoPeers).await??;
         store.sync().await

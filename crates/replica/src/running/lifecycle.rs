@@ -6,10 +6,13 @@ use crate::{
     raft::Host,
     roles::{
         admission, confirm, control,
-        enlist::{declare_archive, enlist, keep_archive_declared, name_first_archives},
+        enlist::{
+            declare_archive, enlist, keep_announcing_blocks, keep_archive_declared,
+            name_first_archives,
+        },
         feed,
         holder::Holding,
-        identities, mirror, receipts, revoke, voter,
+        identities, mirror, receipts, revoke, stopping, voter,
     },
     running::{
         copy,
@@ -19,7 +22,7 @@ use crate::{
         node::{Node, blocking},
         roster::Roster,
     },
-    upkeep::{agreement, disk_watch, expulsion, gossip, relay, reserve, scrub},
+    upkeep::{agreement, disk_watch, expulsion, gossip, relay, reserve, returning, scrub},
 };
 use forkwood_store::{Inspected, OpenError, Store, finish_copy};
 use forkwood_trees::{Code, Result};
@@ -88,9 +91,11 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
         return Ok(None);
     }
     node.spawn(admission::open(node.clone()));
+    node.spawn(returning::run(node.shared.clone()));
     node.spawn(gossip::run(node.shared.clone()));
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(keep_archive_declared(node.clone()));
+    node.spawn(keep_announcing_blocks(node.clone()));
     if node.config.name_in.is_some() {
         node.spawn(identities::run(node.clone()));
         node.spawn(identities::pin_members(node.clone()));
@@ -105,11 +110,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
 /// Hands over the leadership, stops every task, and closes the store.
 pub async fn shut_down(node: &Host) {
     node.progress.lock().leaving = true;
-    if node.leader_id() == Some(node.me.id)
-        && let Err(error) = node.unless_stopped(voter::hand_over_for_good(node)).await
-    {
-        tracing::info!(%error, "stopping without handing over the leadership");
-    }
+    stopping::make_way(node).await;
     let _turn = timeout(LAST_ENTRY_TIMEOUT, node.applier.turn.lock()).await;
     node.halt(Code::Unavailable.because("it was shut down"));
     node.tasks.close();

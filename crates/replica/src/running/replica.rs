@@ -10,7 +10,7 @@ use crate::{
         control::{obeying::ask_leader, overview},
         held_heads,
         holder::Holding,
-        lacked_history, mirror, revoke, submit,
+        lacked_history, mirror, revoke, stopping, submit,
     },
     running::{lifecycle, service::Roles},
     schema::consensus::Action,
@@ -108,6 +108,11 @@ impl Replica {
     /// Whether its cluster was founded on the data of another.
     pub fn is_restored(&self) -> bool {
         !self.node.applier.position().registry.inherited.is_empty()
+    }
+
+    /// Returns once it is catching up after an absence, when its clients should go elsewhere.
+    pub async fn until_returning(&self) -> Error {
+        self.node.until_returning().await
     }
 
     /// For peers only: whoever reaches it can rewrite the log.
@@ -268,7 +273,10 @@ impl Replica {
     /// Reaches the other servers within a few seconds.
     pub fn report_load(&self, load_report: LoadReport) {
         let applied_term = self.node.applier.position().last.map_or(0, |it| it.leader_id.term);
-        self.node.load_reports.post(self.node.me.id, LoadReport { applied_term, ..load_report });
+        let lacks_room =
+            self.node.room().is_some_and(|room| !room.can_keep_pins(&self.node.config));
+        let load_report = LoadReport { applied_term, lacks_room, ..load_report };
+        self.node.load_reports.post(self.node.me.id, load_report);
     }
 
     /// For [`LoadReport::copy`].
@@ -305,6 +313,11 @@ impl Replica {
         let load_report =
             |member: Member| Some((member.id, self.node.load_reports.of(member.id, max_age)?));
         self.members().into_iter().filter_map(load_report).collect()
+    }
+
+    /// The cluster's, as far as this server knows.
+    pub fn version(&self) -> forkwood_store::ClusterVersion {
+        self.node.config.store.version.get()
     }
 
     pub fn status(&self) -> ReplicaStatus {
@@ -427,6 +440,32 @@ impl Replica {
     pub async fn stopped(&self) -> Error {
         self.node.stop.cancelled().await;
         self.node.stopped_by().cloned().expect("a node stops only by `halt`, which gives a reason")
+    }
+
+    /// From now on no leader hands over to it. It votes as before.
+    pub fn begin_to_stop(&self) {
+        self.node.progress.lock().leaving = true;
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.node.progress.lock().leaving
+    }
+
+    /// Hands over the leadership, if it has that and some voter is fit for it.
+    pub async fn make_way(&self) {
+        stopping::make_way(&self.node).await;
+    }
+
+    /// Whether some other fork server runs, and is not about to stop.
+    pub async fn another_stays(&self) -> bool {
+        let others = self.members().into_iter().map(|it| it.id).filter(|&id| id != self.node.me.id);
+        stopping::any_stays(&self.node, others.collect()).await
+    }
+
+    /// Whether the chain would halt without its vote, only because another has yet to catch up.
+    pub async fn stands_in(&self) -> bool {
+        self.node.applier.position().is_voter(self.node.me.id)
+            && stopping::stands_in(&self.node).await
     }
 
     /// Hands over the leadership and closes the store. Serve the peer routes until it returns.

@@ -221,7 +221,10 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::CheckIdentity(who) => encode(&lost::check_identity(node, &*node.run()?, &who)?),
         Request::Admin(order) => encode(&voter::administer(node, order).await?),
         Request::LogTail { from, last } => encode(&tail::answer(&*node.run()?, from, last).await?),
-        Request::Entries { from } => encode(&feed::answer(node, from).await?),
+        Request::Entries { from, may_restore } => {
+            let whole = feed::answer(node, from).await?;
+            encode(&if may_restore { abridge::feed(node, whole) } else { whole })
+        }
     };
     Ok(reply.into())
 }
@@ -229,33 +232,56 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peer::{PeerService, VERSION, proto::Envelope};
-    use crate::{Member, ReplicaConfig, state::node::Node};
+    use crate::peer::{PeerService, proto::Envelope};
+    use crate::{Member, Phase, ReplicaConfig, roles::mirror, state::node::Node};
+    use forkwood_store::ClusterVersion;
+    use prost::Message;
+
+    const OWN: u32 = ClusterVersion::FIRST.0;
+
+    /// Server 1, and a sound call to it.
+    fn server() -> (Arc<Host>, PeerService, Envelope) {
+        let members = vec![Member { id: ServerId(1), address: "a:1".into(), role: Role::Voter }];
+        let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), members);
+        let node =
+            Arc::new(Host::new(Node::new(config, tokio::runtime::Handle::current()).unwrap()));
+        let (version, oldest, newest) = (OWN, OWN, OWN + 1);
+        let (cluster, body) = ("test".into(), codec::encode(&Request::Ping).into());
+        let good = Envelope { version, oldest, newest, cluster, to: 1, body, ..Default::default() };
+        (node.clone(), PeerService::new(node), good)
+    }
 
     #[tokio::test]
     async fn another_version_or_addressee_is_refused_before_the_body_is_read() {
-        let members = vec![Member { id: ServerId(1), address: "a:1".into(), role: Role::Voter }];
-        let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), members);
-        let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
-        let service = PeerService::new(Arc::new(Host::new(node)));
-        let body = codec::encode(&Request::Ping).into();
-        let good = Envelope {
-            version: VERSION,
-            cluster: "test".into(),
-            to: 1,
-            body,
-            ..Default::default()
-        };
-        assert!(service.reply(good.clone()).await.is_ok());
-
-        let garbled = Envelope { body: Bytes::from_static(b"\xff\xff"), ..good };
+        let (_, service, good) = server();
+        let garbled = Envelope { body: Bytes::from_static(b"\xff\xff"), ..good.clone() };
         let refusals = [
-            (Envelope { version: VERSION + 1, ..garbled.clone() }, "speaks peer protocol"),
-            (Envelope { to: 2, ..garbled.clone() }, "was dialled as server 2"),
+            (
+                Envelope { version: 5, oldest: 0, newest: 0, ..garbled.clone() },
+                "needs Forkwood 0.6",
+            ),
+            (Envelope { oldest: 7, newest: 8, ..garbled.clone() }, "run Forkwood 0.7 until"),
+            (Envelope { to: 2, version: 99, ..garbled.clone() }, "was dialled as server 2"),
             (garbled, "cannot be decoded"),
         ];
         for (envelope, why) in refusals {
             assert!(service.reply(envelope).await.unwrap_err().message().contains(why));
         }
+        assert!(service.reply(good).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_member_but_no_mirror_can_tell_a_server_that_it_is_too_old() {
+        let (node, service, good) = server();
+        let later = Envelope { version: 99, oldest: 98, newest: 99, ..good.clone() };
+        assert!(mirror::answer(&node, "m", &later.encode_to_vec()).await.is_err());
+        assert!(service.reply(good.clone()).await.is_ok());
+
+        for envelope in [later, good] {
+            let refusal = service.reply(envelope).await.unwrap_err();
+            assert!(refusal.message().contains("needs Forkwood 0.99 or later"), "{refusal}");
+        }
+        let status = node.status();
+        assert!(status.phase == Phase::Stopped && status.reason.contains("Forkwood 0.99"));
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     ReplicaConfig, Role,
-    durable::directory::history_place,
+    durable::{directory::history_place, version},
     schema::position::Position,
     state::node::{Node, blocking},
     upkeep::relay,
@@ -35,7 +35,8 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
     let config = node.config.clone();
     // A member must delete no layer before its map is read. No holder waits for a mirror's.
     let floor = (!config.store.mirror).then(Floor::default);
-    let options = Options { floor, votes: node.me.role == Role::Voter, ..config.store.clone() };
+    let (votes, announces) = (node.me.role == Role::Voter, !config.store.mirror);
+    let options = Options { floor, votes, announces, ..config.store.clone() };
     let opened = blocking(move || {
         let store = Store::open_if_sound(&config.data_dir, options)?;
         let position = Position::of(&store, &config).map_err(OpenError::Refused)?;
@@ -55,6 +56,7 @@ pub async fn open_store(node: &Arc<Node>) -> Result<(), OpenError> {
         Ok((store, position))
     });
     let (store, position) = opened.await.map_err(OpenError::Refused)??;
+    version::hear(&node.config, position.registry.version).await.map_err(OpenError::Refused)?;
     let carrier = node.links.reads_runtimes[RoundSize::Large as usize].enter();
     let peers = StorePeers::new(node);
     store.connect_over(Some(peers.clone()), node.me.id, peers);
@@ -126,7 +128,10 @@ impl Peers for StorePeers {
     }
 
     fn is_unwell(&self, peer: ServerId) -> bool {
-        let says_so = |it: Arc<Node>| it.links.is_suspect(peer) || it.load_reports.is_unwell(peer);
+        let says_so = |it: Arc<Node>| {
+            let reports = &it.load_reports;
+            it.links.is_suspect(peer) || reports.is_unwell(peer) || reports.is_stolen_from(peer)
+        };
         self.node.upgrade().is_some_and(says_so)
     }
 

@@ -97,7 +97,18 @@ pub enum Action {
     HistoryHas {
         id: ServerId,
         declared: super::histories::Declared,
-        intake: forkwood_store::Intake,
+        intake: Box<forkwood_store::Intake>,
+    },
+    /// An archive names the blocks that its history is about to take.
+    HistoryTakes {
+        id: ServerId,
+        history: forkwood_store::HistoryId,
+        blocks: forkwood_store::BlockSet,
+    },
+    /// Every program must be able to read this, so as to stop before it.
+    RaiseClusterVersion {
+        attempt: AttemptId,
+        version: forkwood_store::ClusterVersion,
     },
 }
 
@@ -119,7 +130,9 @@ impl Action {
     pub fn attempt(&self) -> Option<AttemptId> {
         match self {
             Self::Chain(command) => command.attempt(),
-            Self::ChangeMembers { attempt, .. } => Some(*attempt),
+            Self::ChangeMembers { attempt, .. } | Self::RaiseClusterVersion { attempt, .. } => {
+                Some(*attempt)
+            }
             Self::Control { attempt, .. } => *attempt,
             Self::AddFollower { .. }
             | Self::Enlist { .. }
@@ -130,6 +143,7 @@ impl Action {
             | Self::ArchivedFrom { .. }
             | Self::Archived { .. }
             | Self::HistoryHas { .. }
+            | Self::HistoryTakes { .. }
             | Self::Custody(_)
             | Self::HoldHead(_)
             | Self::Identity(_)
@@ -175,7 +189,9 @@ pub fn submission(entry: &Entry) -> Option<&Submission> {
 pub async fn is_repeat(entry: &Entry, store: &Store) -> forkwood_trees::Result<bool> {
     match submission(entry).map(|submission| &submission.action) {
         Some(
-            Action::ChangeMembers { attempt, .. } | Action::Control { attempt: Some(attempt), .. },
+            Action::ChangeMembers { attempt, .. }
+            | Action::RaiseClusterVersion { attempt, .. }
+            | Action::Control { attempt: Some(attempt), .. },
         ) => Ok(store.verdict(*attempt).await?.is_some()),
         _ => Ok(false),
     }

@@ -42,6 +42,9 @@ struct Account {
     /// The other blocks that its stores have got past, and that no disk of its own says it skipped.
     #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
     passed: BlockSet,
+    /// The blocks that its store has had, and that it may have appended since without a word.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    announced: BlockSet,
 }
 
 impl Account {
@@ -55,8 +58,11 @@ impl Account {
         let since = BlockSet::after(self.folded.unwrap_or(now.folded));
         let passed = since.without(&BlockSet::after(now.folded)).within(&self.stock.blocks);
         self.written = self.written.with(&now.written);
-        self.passed = (self.passed.with(&passed.without(&self.hidden)))
-            .without(&now.skipped.with(&self.written));
+        self.announced = self.announced.with(&now.announced);
+        // A disk that has never had an announced block is an older copy of the one that has.
+        let skipped = now.skipped.without(&now.unseen.within(&self.announced));
+        self.passed =
+            (self.passed.with(&passed.without(&self.hidden))).without(&skipped.with(&self.written));
         Self { folded: Some(now.folded), ..self }
     }
 }
@@ -106,6 +112,11 @@ impl Histories {
         });
         all.insert(*history, Account { stock: shown.with(&cut), hidden, ..before });
         Self(all)
+    }
+
+    /// A history that has yet to say what it has repeats this when it does.
+    pub fn announce(&mut self, history: HistoryId, blocks: &BlockSet) {
+        self.0.entry(history).and_modify(|it| it.announced = it.announced.with(blocks));
     }
 
     fn other_than(&self, history: HistoryId) -> BTreeMap<HistoryId, Account> {
@@ -208,7 +219,7 @@ mod tests {
         let declared = declared(1, ranges);
         let folded = BlockNumber(declared.tip.0 - 1);
         let written = declared.stock.blocks.without(&BlockSet::after(folded));
-        known.after(&declared, Some(&Intake { folded, written, skipped }))
+        known.after(&declared, Some(&Intake { folded, written, skipped, ..Intake::default() }))
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::{
 
 /// Longer than a report takes from the deepest follower to the leader.
 pub const SILENCE: Duration = Duration::from_secs(8);
+const MUCH_STOLEN_PERCENT: u32 = 30;
 /// A report comes each second, and two in a row are seldom late.
 const QUIET: Duration = Duration::from_secs(4);
 
@@ -34,6 +35,10 @@ pub struct LoadReport {
     pub next_entry: Option<u64>,
     /// The term of the last entry that it has applied. The replica fills this in.
     pub applied_term: u64,
+    /// Whether its disk could not take the budget for pins once more. The replica fills this in.
+    pub lacks_room: bool,
+    /// The time that its host has lately taken from it, for every 100 that its cores have run.
+    pub stolen_percent: u32,
 }
 
 impl LoadReport {
@@ -95,6 +100,16 @@ impl LoadReports {
         self.0.lock().iter().filter(|(_, it)| it.is_unwell()).map(|(id, _)| *id).collect()
     }
 
+    /// Whether its host takes much of its cores' time, and more than of three fifths of all. It then
+    /// answers in time, but is late with work that many wait for.
+    pub fn is_stolen_from(&self, id: ServerId) -> bool {
+        let gossip_table = self.0.lock();
+        let stolen = |it: &Posted| it.load_report.stolen_percent;
+        let Some(its) = gossip_table.get(&id).map(stolen) else { return false };
+        let quieter = gossip_table.values().filter(|it| stolen(it) < its).count();
+        its >= MUCH_STOLEN_PERCENT && 5 * quieter >= 3 * gossip_table.len()
+    }
+
     pub fn is_unwell(&self, id: ServerId) -> bool {
         self.0.lock().get(&id).is_some_and(Posted::is_unwell)
     }
@@ -147,4 +162,18 @@ mod tests {
             );
         }
     }
+}
+
+#[test]
+fn at_most_two_fifths_count_as_stolen_from_and_only_if_it_is_much() {
+    let stolen_from = |percents: [u32; 5]| {
+        let reports = LoadReports::default();
+        for (id, stolen_percent) in (1..).zip(percents) {
+            reports.post(ServerId(id), LoadReport { stolen_percent, ..<_>::default() });
+        }
+        Vec::from_iter((1..=6).filter(|id| reports.is_stolen_from(ServerId(*id))))
+    };
+    assert_eq!(stolen_from([90, 5, 40, 120, 60]), [1, 4]);
+    assert_eq!(stolen_from([0, 5, 10, 29, 30]), [5]);
+    assert_eq!(stolen_from([80; 5]), [0; 0]);
 }

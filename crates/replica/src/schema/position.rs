@@ -14,7 +14,9 @@ use crate::{
     },
 };
 use forkwood_control::{Custody, Limit, Map};
-use forkwood_store::{BlockSet, Command, Floor, Intake, Inventory, Setting, Stock, Store};
+use forkwood_store::{
+    BlockSet, ClusterVersion, Command, Floor, Intake, Inventory, Setting, Stock, Store,
+};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -69,7 +71,11 @@ struct Changes {
 
 impl Position {
     /// Where every founder starts: past one entry that names the voters.
-    pub fn founding(config: &ReplicaConfig, store: &Store) -> Result<Self> {
+    pub fn founding(
+        config: &ReplicaConfig,
+        store: &Store,
+        version: ClusterVersion,
+    ) -> Result<Self> {
         let voters: BTreeMap<_, _> = config
             .members
             .iter()
@@ -89,6 +95,9 @@ impl Position {
         if !store.genesis().aztec_padding {
             agreed.extend(b"refuses padding");
         }
+        if !version.is_first() {
+            agreed.extend(codec::encode(&version));
+        }
         let last = Some(consensus::founding_entry());
         Ok(Self {
             last,
@@ -99,7 +108,11 @@ impl Position {
             followers: BTreeMap::new(),
             changes: Changes::default(),
             archives: BTreeSet::new(),
-            registry: Registry { identities: Identities::founding(), ..Registry::default() },
+            registry: Registry {
+                version,
+                identities: Identities::founding(),
+                ..Registry::default()
+            },
             map: map.into(),
             custody: Arc::default(),
         })
@@ -268,6 +281,10 @@ impl Position {
                 next.note_history(*id, declared, Some(intake));
                 Cow::Owned(Command::Nothing)
             }
+            Some(Action::HistoryTakes { id, history, blocks }) => {
+                next.registry.histories.entry(*id).and_modify(|it| it.announce(*history, blocks));
+                Cow::Owned(Command::Nothing)
+            }
             Some(Action::Custody(entry)) => {
                 Arc::make_mut(&mut next.custody).apply(entry);
                 Cow::Owned(Command::Nothing)
@@ -308,6 +325,12 @@ impl Position {
                     Some(attempt) => Command::Administer { attempt, setting: Setting::Members },
                     None => Command::Nothing,
                 })
+            }
+            Some(&Action::RaiseClusterVersion { attempt, version }) => {
+                if !is_repeat {
+                    next.registry.version = version.max(self.registry.version);
+                }
+                Cow::Owned(Command::Administer { attempt, setting: Setting::Members })
             }
             Some(&Action::ChangeMembers { attempt, ref change }) => {
                 Cow::Owned(match self.goal().after(change).filter(|_| !is_repeat) {

@@ -9,6 +9,7 @@ use crate::schema::{
     voter_sets::VoterSets,
 };
 use forkwood_control::{Chosen, LimitValues};
+use forkwood_store::ClusterVersion;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Registry {
+    /// What an entry does depends on this, and never on the program.
+    #[serde(skip_serializing_if = "ClusterVersion::is_first")]
+    pub version: ClusterVersion,
     /// Up to the last change of members. `Position::voter_sets` adds the present ones.
     pub voter_sets: VoterSets,
     pub revoked: Revocations,
@@ -81,8 +85,23 @@ impl Registry {
     }
 
     pub fn from_json(text: &str) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Head {
+            version: ClusterVersion,
+        }
+        // A later version's fields are no damage.
+        if let Ok(Head { version }) = serde_json::from_str(text) {
+            version.check_is_known("this state")?;
+        }
         serde_json::from_str(text).map_err(|error| {
             Code::Corrupt.because(format!("the store's stamp cannot be decoded: {error}"))
         })
     }
+}
+
+#[test]
+fn the_stamp_of_a_later_version_is_not_called_corrupt() {
+    let refusal = Registry::from_json(r#"{"unknown":1,"version":99}"#).unwrap_err();
+    assert!(refusal.message.contains("needs Forkwood 0.99") && refusal.code != Code::Corrupt);
+    assert_eq!(Registry::from_json(r#"{"unknown":1}"#).unwrap_err().code, Code::Corrupt);
 }

@@ -41,7 +41,7 @@ pub struct ReplicaStatus {
     pub phase: Phase,
     /// Why the phase is not `Serving`, or what is wrong with the disk. Empty when all is well.
     pub reason: String,
-    /// It has not caught up since it started. One that falls behind later is not joining.
+    /// It has not caught up since it started, or was last away. One that falls behind is not joining.
     pub is_joining: bool,
     pub leader: Option<ServerId>,
     pub term: u64,
@@ -51,6 +51,8 @@ pub struct ReplicaStatus {
     pub log_bytes: u64,
     /// Entries that the log no longer has. A peer that has applied fewer must copy the state.
     pub purged_entries: u64,
+    /// What blocks may yet take on its fullest volume, once that has been measured.
+    pub room_bytes: Option<u64>,
     /// The server from which a follower gets its blocks.
     pub relay: Option<ServerId>,
     /// Payload sent to peers since the start, as requests and as replies.
@@ -80,6 +82,8 @@ pub enum AdminCommand {
     PrepareStop { id: ServerId },
     /// Ends the draining of a server that only holds.
     CancelStop { id: ServerId },
+    /// Ends going back to earlier programs. Fails unless every server answers, and supports it.
+    RaiseClusterVersion(forkwood_store::ClusterVersion),
 }
 
 impl AdminCommand {

@@ -2,6 +2,7 @@
 
 pub mod node;
 pub mod oversight;
+pub mod presence;
 pub mod read_index;
 pub mod room;
 pub mod roster;

@@ -7,12 +7,13 @@ use crate::{
         backup::board::Board,
         log::Log,
         pace::{HANG, Pace, time_for},
-        watched,
+        version, watched,
     },
     peer::{Health, Links},
     schema::{consensus::Leadership, load_reports::LoadReports},
     state::{
         oversight::Oversight,
+        presence::Presence,
         read_index::ReadIndex,
         room::Room,
         roster::{HeardRoster, Roster},
@@ -32,6 +33,7 @@ use tokio::{runtime::Handle, sync::watch};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 pub const HANGS: &str = "it has been saving one change for seconds; its disk may hang";
+const RETURNING: &str = "it is catching up on what it has missed";
 const MIRRORS_TURNS: usize = 4;
 
 pub struct Node {
@@ -40,6 +42,8 @@ pub struct Node {
     pub applier: Applier,
     pub links: Links,
     pub read_index: ReadIndex,
+    /// Read it by [`Node::presence`].
+    pub presence: watch::Sender<Presence>,
     pub load_reports: LoadReports,
     pub round_trips: Mutex<RoundTrips>,
     pub roster: HeardRoster,
@@ -103,9 +107,11 @@ pub struct Progress {
 
 impl Node {
     pub fn new(config: ReplicaConfig, runtime: Handle) -> Result<Self> {
-        let applier = Applier::new(&config);
         let (me, config) = (config.me()?.clone(), Arc::new(config));
+        let applier = Applier::new(&config);
+        let presence = if config.store.mirror { Presence::Unwatched } else { Presence::Away };
         Ok(Self {
+            presence: watch::Sender::new(presence),
             links: Links::new(config.clone(), applier.position.subscribe(), runtime.clone()),
             config,
             me,
@@ -154,7 +160,12 @@ impl Node {
 
     /// Whether followers would get both blocks and the tip from this server.
     pub fn can_relay(&self) -> bool {
-        self.in_touch() && !self.is_cut_off()
+        self.in_touch() && !self.is_cut_off() && !self.has_been_away()
+    }
+
+    /// Whether it has yet to make up for an absence.
+    pub fn has_been_away(&self) -> bool {
+        matches!(self.presence(), Presence::Away | Presence::Returning)
     }
 
     fn is_cut_off(&self) -> bool {
@@ -181,6 +192,16 @@ impl Node {
     /// would change relay during one.
     fn touch_limit(&self) -> Duration {
         self.config.leader_lease * 3
+    }
+
+    pub fn presence(&self) -> Presence {
+        self.presence.borrow().now(self.config.leader_lease)
+    }
+
+    /// Returns once it is known to have missed blocks while it was away.
+    pub async fn until_returning(&self) -> Error {
+        watched::until(&self.presence, |it| *it == Presence::Returning).await;
+        Code::Unavailable.because(format!("server {}: {RETURNING}", self.me.id))
     }
 
     pub fn touch(&self) {
@@ -316,11 +337,12 @@ impl Node {
             is_member: !self.roster.leaves_out(self.me.id, &self.applier.position()),
             phase,
             reason,
-            is_joining: !has_joined,
+            is_joining: !has_joined || self.presence() == Presence::Returning,
             leader: leader.map(|leader| leader.node_id).filter(|_| self.follows_leader()),
             term: leader.map_or(0, |leader| crate::schema::leaps::elections_of(leader.term)),
             applied_entries: self.applier.applied(),
             log_bytes: log.as_ref().map_or(0, |log| log.index().bytes()),
+            room_bytes: self.room.lock().map(|room| room.until_refusal()),
             purged_entries: log.map_or(0, |log| log.index().purged.map_or(0, |id| id.index + 1)),
             relay: relay.filter(|_| self.me.role == Role::Follower),
             peer_bytes_sent: self.links.sent_bytes.load(Ordering::Relaxed),
@@ -350,20 +372,25 @@ impl Node {
             .or_else(|| uncallable.as_ref().map(|why| format!("it cannot call the leader: {why}")));
         let problem = problem.or_else(|| self.read_index.lasting_failure(self.touch_limit()));
         let without_holders = self.progress.lock().cut_off_from_holders.clone();
-        let is_cut_off = self.is_cut_off() || without_holders.is_some() || has_left;
+        let presence = self.presence();
+        let is_away = presence == Presence::Away;
+        let is_cut_off = self.is_cut_off() || without_holders.is_some() || has_left || is_away;
         let problem = problem.or(without_holders);
+        let problem = problem.or_else(|| is_away.then(|| "no leader has confirmed its tip".into()));
         let is_short = self.room().is_some_and(|room| room.is_short());
         let problem = problem.or_else(|| is_short.then(|| "its disk is nearly full".into()));
         let problem = problem.or_else(|| self.hangs().then(|| HANGS.into()));
         let can_apply = position.last.is_some() && self.applier.trouble().is_none() && !hangs;
         let once_caught_up = if is_cut_off { Phase::CutOff } else { Phase::Serving };
         let progress = self.progress.lock();
-        if let Some(error) = self.stopped_by() {
-            (Phase::Stopped, error.message.clone())
+        if let Some(error) = self.stopped_by().cloned().or(version::check(&self.config).err()) {
+            (Phase::Stopped, error.message)
         } else if let Some(how) = &progress.copying {
             (Phase::Copying, how.clone())
         } else if let Some(why) = &progress.waiting {
             (Phase::Waiting, why.clone())
+        } else if presence == Presence::Returning {
+            (Phase::CatchingUp, problem.unwrap_or_else(|| RETURNING.into()))
         } else if progress.current && can_apply && (progress.may_vote || !is_voter) {
             (once_caught_up, problem.unwrap_or_default())
         } else {

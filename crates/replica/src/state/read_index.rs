@@ -17,6 +17,7 @@ pub struct ReadIndex {
     /// The last round that succeeded, and its entry. Each asker holds a receiver.
     answered: watch::Sender<(u64, Option<LogId>)>,
     asked: Notify,
+    succeeded: Notify,
     /// Since when every round has failed, and why the last did.
     failing: Mutex<Option<(Instant, Error)>>,
 }
@@ -37,6 +38,11 @@ impl ReadIndex {
         answer.expect("the sender is part of this read index").1.expect("a round has succeeded")
     }
 
+    /// Returns once a round that another has asked for succeeds.
+    pub async fn overhear(&self) {
+        self.succeeded.notified().await;
+    }
+
     /// Runs a round whenever someone waits for one. `ask` learns the entry.
     pub async fn serve<F: Future<Output = Result<LogId>>>(&self, ask: impl Fn() -> F) {
         loop {
@@ -48,6 +54,7 @@ impl ReadIndex {
                     Ok(entry) => {
                         *self.failing.lock() = None;
                         self.answered.send_replace((round, Some(entry)));
+                        self.succeeded.notify_waiters();
                         break;
                     }
                     Err(error) => {

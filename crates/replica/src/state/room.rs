@@ -1,5 +1,6 @@
 //! How much more a server's disks can take.
 
+use crate::ReplicaConfig;
 use serde::{Deserialize, Serialize};
 
 /// One measurement.
@@ -16,6 +17,16 @@ pub struct Room {
 }
 
 impl Room {
+    /// Whether it could take the budget for pins once more.
+    pub fn can_keep_pins(&self, config: &ReplicaConfig) -> bool {
+        self.for_blocks > config.store.budgets().pin_budget_bytes
+    }
+
+    /// What blocks take before one is refused. The last must leave as much again as is reserved.
+    pub fn until_refusal(&self) -> u64 {
+        self.for_blocks.saturating_sub(self.reserved_for)
+    }
+
     pub fn is_short(&self) -> bool {
         self.for_blocks == 0
     }

@@ -13,6 +13,11 @@ pub struct RoundTrips {
 }
 
 impl RoundTrips {
+    /// The best that it has seen to any peer, or zero.
+    pub fn nearest(&self) -> Duration {
+        self.least.values().copied().min().unwrap_or_default()
+    }
+
     /// Takes round trips that were made together. One alone cannot tell which end is slow.
     pub fn note(&mut self, round_trips: impl IntoIterator<Item = (ServerId, Duration)>) {
         let rise = |(peer, took): (ServerId, Duration)| {

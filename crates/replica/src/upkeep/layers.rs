@@ -2,17 +2,21 @@
 
 use crate::{
     Role,
-    peer::{Incoming, Lane, Request},
+    peer::{Lane, Request},
     schema::consensus::{self, Entry},
     state::node::Node,
     upkeep::relay,
 };
 use bytes::Bytes;
-use forkwood_store::peers::layer_request;
+use forkwood_store::{
+    gather::{self, Gathering},
+    peers::{self, encode},
+};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use itertools::Itertools;
 use std::time::Duration;
+use tokio::sync::Mutex;
 
 /// How long the peer that should have the layer first may take over it, for a small block. It is
 /// slow mostly when all servers are busy, and then hashing again would be slower still.
@@ -39,7 +43,12 @@ pub struct Peers {
 
 /// Whether this server is catching up, and so takes no clients.
 pub fn is_behind(node: &Node) -> bool {
-    !node.progress.lock().current || !node.in_touch()
+    is_out_of_service(node) || !node.in_touch()
+}
+
+/// Whether no slot waits for it.
+fn is_out_of_service(node: &Node) -> bool {
+    !node.progress.lock().current || node.has_been_away()
 }
 
 impl Peers {
@@ -67,17 +76,56 @@ impl Peers {
         Self { sources, idle, wait: (WAIT + per_mib) * hops, is_behind }
     }
 
-    pub async fn download(&self, node: &Node, block: BlockNumber) -> Option<Bytes> {
+    /// A server that is behind takes only a layer's start from the first peer that has it. `turn` is
+    /// held for the rest, so that the pieces of one layer are under way at a time.
+    pub async fn download(
+        &self,
+        node: &Node,
+        block: BlockNumber,
+        turn: &Mutex<()>,
+    ) -> Option<Bytes> {
+        if !self.is_behind {
+            return Some(self.start_of(node, block, u64::MAX).await?.1);
+        }
+        let piece_bytes = gather::piece_bytes(node.round_trips.lock().nearest());
+        let (first, start) = self.start_of(node, block, piece_bytes).await?;
+        let body_bytes = gather::body_bytes(&start).ok()?;
+        if body_bytes <= start.len() as u64 {
+            return Some(start);
+        }
+        let _turn = turn.lock().await;
+        let mut donors = gather::some_donors(relay::spare_donors(node));
+        donors.extend(Some(first).filter(|first| !donors.contains(first)));
+        let gives_way = is_out_of_service(node);
+        let ask = async |donor, request| {
+            let request = Request::Store(encode(&request));
+            node.links.fetch(donor, Lane::Layers, &request, WAIT).await?.bytes().await
+        };
+        let gathering = Gathering { block, body_bytes, piece_bytes, donors, gives_way };
+        let gathered = gathering.run(&start, ask).await;
+        gathered
+            .inspect_err(|error| tracing::warn!(%block, %error, "a layer did not arrive whole"))
+            .ok()
+    }
+
+    /// At most so many bytes, with the peer that gave them.
+    async fn start_of(
+        &self,
+        node: &Node,
+        block: BlockNumber,
+        bytes: u64,
+    ) -> Option<(ServerId, Bytes)> {
         let links = &node.links;
         let others = relay::upstream(node).into_iter().filter(|id| !links.is_suspect(*id));
         let ask = |peer, wait| async move {
-            let request = Request::StoreAfter { block, wait, request: layer_request(block) };
+            let request = encode(&peers::Request::Layer { block, bytes: 0..bytes });
+            let request = Request::StoreAfter { block, wait, request };
             let begun = links.fetch(peer, Lane::Layers, &request, wait + SLACK).await;
             if begun.as_ref().is_err_and(|error| error.code == Code::BlockPruned) {
                 let pruned = &mut node.progress.lock().pruned_by_a_peer;
                 *pruned = Some(block).max(*pruned);
             }
-            begun.map(Incoming::bytes)
+            begun.map(|reply| reply.bytes().map_ok(move |layer| (peer, layer)))
         };
         let is_suspect = |peer| links.is_suspect(peer) || node.load_reports.has_fallen_silent(peer);
         first_layer(block, self.before(others), is_suspect, ask).await
@@ -86,15 +134,15 @@ impl Peers {
 
 /// Asks the peers in turn, each with how long it may take to apply the block first. `ask` ends when
 /// the reply begins, and gives the future of its bytes.
-async fn first_layer<Begun, Whole>(
+async fn first_layer<Begun, Whole, T>(
     block: BlockNumber,
     peers: Vec<(ServerId, Duration)>,
     is_suspect: impl Fn(ServerId) -> bool,
     ask: impl Fn(ServerId, Duration) -> Begun,
-) -> Option<Bytes>
+) -> Option<T>
 where
     Begun: Future<Output = Result<Whole>>,
-    Whole: Future<Output = Result<Bytes>>,
+    Whole: Future<Output = Result<T>>,
 {
     let mut peers = peers.into_iter().peekable();
     let mut asked = FuturesUnordered::new();

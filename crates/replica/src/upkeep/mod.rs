@@ -11,4 +11,5 @@ pub mod learning;
 pub mod pulls;
 pub mod relay;
 pub mod reserve;
+pub mod returning;
 pub mod scrub;

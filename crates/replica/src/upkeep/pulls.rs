@@ -30,6 +30,7 @@ pub struct Pulls {
     node: Arc<Node>,
     relay: Option<ServerId>,
     begun: Mutex<BTreeMap<BlockNumber, Pull>>,
+    gathering: Arc<tokio::sync::Mutex<()>>,
     /// The last block whose pull took too long.
     given_up: Mutex<Option<BlockNumber>>,
 }
@@ -48,7 +49,8 @@ struct Source<'a> {
 impl Pulls {
     /// `relay` is the server that the entries came from, unless they are from this one's log.
     pub fn new(node: &Arc<Node>, relay: Option<ServerId>) -> Self {
-        Self { node: node.clone(), relay, begun: Mutex::default(), given_up: Mutex::default() }
+        let (begun, gathering, given_up) = Default::default();
+        Self { node: node.clone(), relay, begun, gathering, given_up }
     }
 
     /// Applies `entry`, which the `later` ones follow.
@@ -58,7 +60,8 @@ impl Pulls {
 
     fn begin(&self, block: BlockNumber, entry: &Entry) -> Pull {
         let (node, peers) = (self.node.clone(), Peers::new(&self.node, entry, self.relay));
-        let download = async move { peers.download(&node, block).await };
+        let turn = self.gathering.clone();
+        let download = async move { peers.download(&node, block, &turn).await };
         let mib = consensus::weight_bytes(entry) as f64 / f64::from(1 << 20);
         Pull {
             layer: AbortOnDropHandle::new(self.node.runtime.spawn(download)),

@@ -80,6 +80,13 @@ pub fn idlest(node: &Node) -> Vec<ServerId> {
     rank_idlest(node.me.id, load_reports.collect())
 }
 
+/// The servers that may be asked for pieces of layers. Every commit waits for the leader's link.
+pub fn spare_donors(node: &Node) -> Vec<ServerId> {
+    let mut ids = idlest(node);
+    ids.retain(|id| Some(*id) != node.leader_id() && !node.load_reports.is_unwell(*id));
+    ids
+}
+
 /// Orders the ready servers by their clients. Among equals, each server starts at another.
 fn rank_idlest(me: ServerId, mut load_reports: BTreeMap<ServerId, LoadReport>) -> Vec<ServerId> {
     load_reports.retain(|_, load_report| load_report.is_ready);

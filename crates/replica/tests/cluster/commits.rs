@@ -128,3 +128,27 @@ async fn no_client_can_take_or_read_the_verdict_on_giving_a_proposal_up() {
         assert_eq!(cluster.settle(id, give_up.clone()).await.unwrap_err().code, Code::ForkNotFound);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_published_block_s_steps_are_fed_only_to_a_follower_that_lacks_them() {
+    const LEAVES: u64 = 5000;
+    let (cluster, [voter, follower]) = (Cluster::founded(1, 1, |_| {}).await, [1, 2].map(ServerId));
+    cluster.start_all([voter, follower]).await;
+    for (round, forgets) in [(1, false), (2, true)] {
+        let mut fork = cluster.current(voter).await.fork(None).unwrap();
+        let values = (round << 32..(round << 32) + LEAVES).map(Field::from_noise);
+        fork.run_one(Write::default().with(TreeId::NULLIFIERS, values)).await.unwrap();
+        fork.publish().await.unwrap();
+        let has_run = || cluster.replica(follower).store().unwrap().stats().previews == round;
+        cluster.until("it has been run", has_run).await;
+        if forgets {
+            cluster.kill(follower).await;
+            cluster.start_all([follower]).await;
+        }
+        let before = cluster.status(voter).peer_bytes_sent;
+        let candidate = fork.propose(AttemptId(round.into()), Vec::new()).await.unwrap();
+        let header = cluster.settle(voter, Command::Commit(candidate)).await.unwrap();
+        cluster.assert_all_at(&header).await;
+        assert_eq!(cluster.status(voter).peer_bytes_sent - before >= 32 * LEAVES, forgets);
+    }
+}

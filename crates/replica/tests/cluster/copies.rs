@@ -1,6 +1,6 @@
 //! A server that is empty, or further behind than the log reaches, copies the state once.
 
-use crate::harness::{Cluster, dir_bytes};
+use crate::harness::Cluster;
 use forkwood_replica::{LoadReport, Phase};
 use forkwood_trees::ServerId;
 use std::{cell::Cell, time::Duration};
@@ -47,7 +47,10 @@ async fn a_copy_that_is_slow_and_killed_fetches_the_state_about_once() {
     let cluster = with_a_short_log().await;
     cluster.wipe(ServerId(3)).await;
     run_ahead(&cluster, 1, 8000).await;
-    let state_bytes = dir_bytes(&cluster.data_dir(ServerId(1)));
+    // The donor's directory is larger, by its indexes and by whatever it is rewriting.
+    cluster.start_all([3]).await;
+    let state_bytes = cluster.status(ServerId(3)).copied_bytes;
+    cluster.wipe(ServerId(3)).await;
     cluster.wire.throttle(4_000_000);
 
     let mut fetched = 0;

@@ -1,11 +1,11 @@
 //! Whom the floor of a spread base waits for, and for how long.
 
 use crate::disks::simulate;
-use crate::harness::{Cluster, HISTORY_BLOCKS, HUNG_AFTER, sample};
+use crate::harness::{Cluster, HISTORY_BLOCKS, sample};
 use crate::holders::{Running, spread};
 use forkwood_control::Entry;
 use forkwood_disk::Simulator;
-use forkwood_replica::{AdminCommand, Phase, ReplicaConfig};
+use forkwood_replica::{AdminCommand, LoadReport, Phase, ReplicaConfig};
 use forkwood_store::Command;
 use forkwood_trees::{AttemptId, BlockNumber, ExtentLevel, Field, ServerId, TreeId, Write};
 use std::time::Duration;
@@ -202,18 +202,45 @@ async fn a_dead_archive_holds_back_no_fold() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it will have to copy again")]
-async fn a_slow_copy_is_waited_for_beyond_the_budget_for_files() {
-    let (cluster, _disk, _holders) = founded(|config| config.store.pin_budget_layers = 2).await;
+async fn a_slow_copy_that_the_floor_passes_goes_on_from_there() {
+    let (cluster, disk, _holders) = founded(|config| config.store.pin_budget_layers = 2).await;
     start_a_copy_that_hangs(&cluster).await;
-    cluster.wire.throttle_calls_of(FOLLOWER, 2_000);
     let tip = cluster.current(VOTER).await.tip().number;
     commit(&cluster, 24).await;
-    let has_copied = || {
-        let is_passed = folded(&cluster) > tip;
-        let has_copied = cluster.status(FOLLOWER).applied_entries > 0;
-        assert!(has_copied || !is_passed, "it will have to copy again");
-        has_copied
+    cluster.until("the floor has passed the copy", || folded(&cluster).0 > tip.0 + 8).await;
+    assert_eq!(cluster.status(FOLLOWER).phase, Phase::Copying);
+    let mut stores = cluster.replica(FOLLOWER).watch_store();
+    cluster.wire.heal();
+    let first = stores.wait_for(Option::is_some).await.unwrap().as_ref().unwrap().tip().number;
+    assert!(first >= folded(&cluster), "it will have to copy again");
+    assert_catches_up(&cluster, &disk).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_not_waited_for_beyond_the_budget_while_a_follower_lacks_the_room() {
+    let cluster = Cluster::founded(1, 2, |config| config.store.pin_budget_bytes = 1).await;
+    let short = ServerId(3);
+    std::fs::create_dir_all(cluster.data_dir(short)).unwrap();
+    let disk = simulate(&cluster, short);
+    cluster.start_all([VOTER, short]).await;
+    let small = Entry::SetLevel(ExtentLevel::MIN);
+    cluster.replica(VOTER).change_map(AttemptId(1), small).await.unwrap();
+    commit(&cluster, 2 * HISTORY_BLOCKS).await;
+    let _holders = spread(&cluster).await;
+    cluster.settle(VOTER, Command::SetHistory { blocks: 150 }).await.unwrap();
+    for _ in 0..150 {
+        cluster.commit_leaves(VOTER, 200).await;
+    }
+    cluster.wire.throttle_calls_of(FOLLOWER, 50_000);
+    cluster.start(FOLLOWER).await;
+    cluster.until("it is under way", || cluster.status(FOLLOWER).copied_bytes > 200_000).await;
+    let oldest = cluster.current(VOTER).await.chain().oldest.number;
+    commit(&cluster, 16).await;
+    disk.set_capacity(0);
+    let is_passed = || {
+        cluster.replica(short).report_load(LoadReport { is_ready: true, ..<_>::default() });
+        folded(&cluster) > oldest
     };
-    let _it_is_too_slow = tokio::time::timeout(HUNG_AFTER / 2, cluster.until("", has_copied)).await;
+    cluster.until("the floor goes on", is_passed).await;
+    assert_eq!(cluster.status(FOLLOWER).phase, Phase::Copying);
 }

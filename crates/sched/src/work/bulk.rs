@@ -6,6 +6,7 @@
 //! | The commit path, and work that other forks wait for | All | Never |
 //! | Work that they will soon wait for, which is *hurried* | Three quarters, and idle cores that no other wants | After each slice |
 //! | A client's other bulk work, which is *background* work | One, and more while cores are idle | After each slice |
+//! | That of a fork which has the server to itself | All | After each slice |
 //!
 //! No thread's priority is lowered, and a job gives way only between slices, when it holds no lock.
 

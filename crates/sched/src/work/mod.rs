@@ -1,10 +1,12 @@
 //! Accounting: whose work a thread is doing, and when that work has become bulk work.
 
 pub(crate) mod bulk;
+pub(crate) mod company;
 mod fair_queue;
 pub(crate) mod pool;
 pub(crate) mod timeline;
 
+use crate::work::company::{Company, Party};
 use crate::work::fair_queue::LongStep;
 use crate::work::timeline::{Observed, Timeline};
 use crate::{SLICE, since_epoch_ns};
@@ -35,6 +37,7 @@ const SHORT_REQUESTS_SPAN_NS: u64 = 1_000_000_000;
 
 static SHORT_SLICES: AtomicUsize = AtomicUsize::new(0);
 static SHORT_REQUESTS_UNTIL_NS: AtomicU64 = AtomicU64::new(0);
+static COMPANY: Company = Company::new();
 
 thread_local! {
     /// The work that this thread is polling, and the end of its slice.
@@ -47,6 +50,7 @@ thread_local! {
 #[derive(Clone, Default)]
 pub struct Share {
     usage: Arc<Usage>,
+    party: Party,
     timeline: Option<Arc<Timeline>>,
 }
 
@@ -56,13 +60,31 @@ struct Usage {
     paid_until_ns: AtomicU64,
     /// The client's place in the queue for bulk threads.
     bulk_clock_ns: AtomicU64,
+    /// The party of the fork that it opened last.
+    newest_fork: Mutex<Option<Party>>,
 }
 
 impl Share {
+    /// This share for a new fork, to whose short requests the client's other forks give way.
+    #[doc(hidden)]
+    pub fn for_new_fork(&self) -> Self {
+        self.of(*self.usage.newest_fork.lock().insert(Party::default()))
+    }
+
+    /// This share for what the client fetches in order to write to its newest fork.
+    #[doc(hidden)]
+    pub fn for_newest_fork(&self) -> Self {
+        self.of(self.usage.newest_fork.lock().unwrap_or(self.party))
+    }
+
+    fn of(&self, party: Party) -> Self {
+        Self { usage: self.usage.clone(), party, timeline: None }
+    }
+
     /// This share for one request, which from `started` on is followed by the timeline.
     pub fn timed(&self, started: Instant) -> (Self, Arc<Timeline>) {
         let timeline = Timeline::new(started);
-        (Self { usage: self.usage.clone(), timeline: Some(timeline.clone()) }, timeline)
+        (Self { timeline: Some(timeline.clone()), ..self.of(self.party) }, timeline)
     }
 
     fn observe<F>(&self, request: F) -> Observed<F> {
@@ -76,8 +98,8 @@ impl Share {
 
     /// The share of the request that is running, or a new one outside any.
     pub fn current() -> Self {
-        let usage = Work::current().and_then(|work| Some(work.share.as_ref()?.usage.clone()));
-        Self { usage: usage.unwrap_or_default(), timeline: None }
+        let share = Work::current().and_then(|work| work.share.as_ref().map(|it| it.of(it.party)));
+        share.unwrap_or_default()
     }
 
     /// Runs a request in place, and moves it to the bulk threads if it turns out long.
@@ -89,7 +111,7 @@ impl Share {
     /// Starts `job` like a further request of this client. Dropping the result cancels it.
     #[doc(hidden)]
     pub fn run_beside<T: Send + 'static>(&self, job: Boxed<T>) -> RemoteHandle<T> {
-        let share = Self { usage: self.usage.clone(), timeline: None };
+        let share = self.of(self.party);
         let (running, handle) = async move { share.run(job).await }.remote_handle();
         tokio::spawn(running);
         handle
@@ -124,6 +146,8 @@ pub(crate) struct Work {
     is_bulk: AtomicBool,
     /// Nobody waits for it yet, but many soon will.
     pub is_hurried: AtomicBool,
+    /// It only saves later work, so all other work goes first until somebody waits for it.
+    is_optional: bool,
     /// Other requests that cannot go on until this one has done its part.
     pub followers: AtomicU32,
     /// For the jobs of a long step: their request, whose followers and hurry count for them.
@@ -135,6 +159,11 @@ pub(crate) struct Work {
 impl Work {
     pub fn new(share: Option<Share>, is_bulk: bool) -> Arc<Self> {
         Arc::new(Self { is_bulk: is_bulk.into(), share, ..Self::default() })
+    }
+
+    pub fn optional(share: Share) -> Arc<Self> {
+        let (share, is_bulk) = (Some(share), true.into());
+        Arc::new(Self { share, is_bulk, is_optional: true, ..Self::default() })
     }
 
     /// The work under which to run jobs that will take about `cost_ns`. Those that a request has
@@ -180,6 +209,21 @@ impl Work {
 
     pub fn are_short_requests_coming() -> bool {
         since_epoch_ns(Instant::now()) < SHORT_REQUESTS_UNTIL_NS.load(Relaxed)
+    }
+
+    /// The fork, or other party, that has the server to itself just now.
+    pub fn lone_party() -> Option<Party> {
+        COMPANY.lone_party(since_epoch_ns(Instant::now()))
+    }
+
+    /// Whether this thread works for that party.
+    pub fn is_current_alone() -> bool {
+        let party = RUNNING.with_borrow(|running| running.as_ref().map(|(work, _)| work.party()));
+        party.is_some() && party == Self::lone_party()
+    }
+
+    pub fn party(&self) -> Party {
+        self.share.as_ref().map_or(Party::OTHERS, |share| share.party)
     }
 
     pub fn end_of_slice() -> Option<Instant> {
@@ -230,7 +274,7 @@ impl Work {
             let _rests = is_outermost.then(|| Rests);
             let (polled, ended) = self.slice(|| Pin::new(&mut job).poll(cx));
             SHORT_SLICES.fetch_sub(1, Relaxed);
-            note_short_request(since_epoch_ns(ended));
+            note_short_request(self.party(), since_epoch_ns(ended));
             match polled {
                 Poll::Pending if !self.is_bulk() => Poll::Pending,
                 Poll::Pending => Poll::Ready(None),
@@ -274,7 +318,8 @@ impl Work {
     }
 }
 
-pub(crate) fn note_short_request(now_ns: u64) {
+pub(crate) fn note_short_request(party: Party, now_ns: u64) {
+    COMPANY.note_short_request(party, now_ns);
     // Mostly a read, so that the cores do not fight over the cache line.
     if SHORT_REQUESTS_UNTIL_NS.load(Relaxed) < now_ns + SHORT_REQUESTS_SPAN_NS / 2 {
         SHORT_REQUESTS_UNTIL_NS.store(now_ns + SHORT_REQUESTS_SPAN_NS, Relaxed);
@@ -306,6 +351,18 @@ mod tests {
     fn cutting_work_into_short_requests_gains_a_client_no_cores() {
         assert!(!is_bulk_after_a_second_on(CORES_PER_CLIENT));
         assert!(is_bulk_after_a_second_on(CORES_PER_CLIENT + 1));
+    }
+
+    #[test]
+    fn each_fork_of_a_client_is_a_party_and_its_fetches_count_for_the_newest() {
+        let client = Share::default();
+        assert_eq!(client.for_newest_fork().party, client.party);
+        let (first, second) = (client.for_new_fork(), client.for_new_fork());
+        assert!(first.party != second.party && second.party != client.party);
+        assert_eq!(client.for_newest_fork().party, second.party);
+        assert_eq!(first.client_id(), client.client_id());
+        let (timed, _) = first.timed(Instant::now());
+        assert_eq!(Work::new(Some(timed), false).slice(Share::current).0.party, first.party);
     }
 
     #[tokio::test]

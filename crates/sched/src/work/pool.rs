@@ -1,8 +1,9 @@
 //! The bulk threads, one a core, and the rule for which job each takes next.
 
 use crate::work::Work;
+use crate::work::company::Party;
 use crate::work::fair_queue::FairQueue;
-use crate::{cores, idle_cores};
+use crate::{cores, cores_idle_now};
 use async_task::Runnable;
 use forkwood_disk::Reader;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -51,6 +52,7 @@ impl Pool {
         let room = room_for_background();
         let mut jobs = self.jobs.lock();
         jobs.push(work, job);
+        let room = jobs.cores_in(room);
         self.wake_for_next(jobs, room);
     }
 
@@ -77,6 +79,7 @@ impl Pool {
             let room = room_for_background();
             let mut jobs = self.jobs.lock();
             jobs.finish(std::mem::replace(&mut last_class, Class::Awaited));
+            let room = jobs.cores_in(room);
             let next = jobs.pop(room);
             BACKGROUND_THREADS.store(jobs.running.len(), Relaxed);
             match next {
@@ -101,9 +104,18 @@ impl Pool {
     }
 }
 
+/// What background work may take.
+#[derive(Clone, Copy)]
+struct Room {
+    cores: usize,
+    /// This party would give way only to its own client and its own packets, so it may take all.
+    lone_party: Option<Party>,
+}
+
 /// Without short requests to give way to, bulk work competes with other programs on equal terms.
-fn room_for_background() -> usize {
-    if Work::are_short_requests_coming() { idle_cores() } else { cores() }
+fn room_for_background() -> Room {
+    let cores = if Work::are_short_requests_coming() { cores_idle_now() } else { cores() };
+    Room { cores, lone_party: Work::lone_party() }
 }
 
 /// Names a client for as long as one of its jobs is queued or running.
@@ -122,6 +134,7 @@ struct Jobs<T> {
     awaited: FairQueue<T>,
     hurried: FairQueue<(Arc<Work>, T)>,
     background: FairQueue<(Arc<Work>, T)>,
+    optional: FairQueue<(Arc<Work>, T)>,
     /// How many more hurried jobs may start.
     hurried_room: usize,
     /// The client of each background job that is running.
@@ -137,6 +150,7 @@ impl<T> Jobs<T> {
             awaited: FairQueue::default(),
             hurried: FairQueue::default(),
             background: FairQueue::default(),
+            optional: FairQueue::default(),
             hurried_room: (threads - reserved_threads).max(1),
             running: Vec::new(),
             reserved_threads,
@@ -149,6 +163,8 @@ impl<T> Jobs<T> {
             self.awaited.push(clock_ns, step, job);
         } else if work.request().is_hurried.load(Relaxed) {
             self.hurried.push(clock_ns, step, (work.clone(), job));
+        } else if work.request().is_optional {
+            self.optional.push(clock_ns, step, (work.clone(), job));
         } else {
             self.background.push(clock_ns, step, (work.clone(), job));
         }
@@ -156,18 +172,30 @@ impl<T> Jobs<T> {
 
     fn promote(&mut self, work: &Arc<Work>) {
         let is_its = |(owner, _): &(Arc<Work>, T)| Arc::ptr_eq(owner.request(), work);
-        let next = || self.hurried.pop(is_its).or_else(|| self.background.pop(is_its));
+        let mut queues = [&mut self.hurried, &mut self.background, &mut self.optional];
+        let next = || queues.iter_mut().find_map(|queue| queue.pop(is_its));
         let jobs: Vec<_> = std::iter::from_fn(next).collect();
         for (work, job) in jobs {
             self.push(work, job);
         }
     }
 
+    /// A lone party has every thread only while no other's job waits, which would else find none.
+    fn cores_in(&self, room: Room) -> usize {
+        let has_all_jobs = |party| {
+            let is_another_s = |(work, _): &(Arc<Work>, T)| work.party() != party;
+            ![&self.background, &self.hurried, &self.optional].iter().any(|it| it.has(is_another_s))
+        };
+        if room.lone_party.is_some_and(has_all_jobs) { usize::MAX } else { room.cores }
+    }
+
     fn has_next(&self, room: usize) -> bool {
         let may_start = may_start(&self.running, self.reserved_threads, room);
         self.awaited.has(|_| true)
             || (self.hurried_room > 0 && self.hurried.has(|_| true))
-            || may_start.is_some_and(|rule| self.background.has(&rule) || self.hurried.has(rule))
+            || may_start.is_some_and(|rule| {
+                [&self.background, &self.hurried, &self.optional].iter().any(|it| it.has(&rule))
+            })
     }
 
     /// The next job, given `room` cores for background work.
@@ -182,8 +210,8 @@ impl<T> Jobs<T> {
             return Some((job, Class::Hurried));
         }
         let may_start = may_start(&self.running, self.reserved_threads, room)?;
-        let (work, job) =
-            self.background.pop(&may_start).or_else(|| self.hurried.pop(may_start))?;
+        let queues = [&mut self.background, &mut self.hurried, &mut self.optional];
+        let (work, job) = queues.into_iter().find_map(move |queue| queue.pop(&may_start))?;
         self.running.push(work.client_id());
         Some((job, Class::Background(work.client_id())))
     }
@@ -250,6 +278,31 @@ mod tests {
         let (mut jobs, _) = queued(2, 1);
         assert_eq!(started(&mut jobs, 4), [0, 0, 0, 1]);
         assert_eq!(started(&mut jobs, 5), [1]);
+    }
+
+    #[test]
+    fn a_fork_that_is_alone_takes_a_full_machine_unless_another_s_job_waits() {
+        let (mut jobs, works) = queued(1, 1);
+        let with_lone = |party| Room { cores: 0, lone_party: Some(party) };
+        let (own, reader_s) = (with_lone(works[0].party()), with_lone(Party::default()));
+        assert_eq!(jobs.cores_in(reader_s), 0);
+        let cores = jobs.cores_in(own);
+        assert_eq!(started(&mut jobs, cores), [0, 0, 0]);
+        jobs.push(works[0].clone(), 0);
+        jobs.push(Work::optional(Share::default()), 1);
+        assert_eq!(jobs.cores_in(own), 0);
+    }
+
+    #[test]
+    fn optional_work_goes_after_later_requests_until_it_is_waited_for() {
+        let (mut jobs, share) = (Jobs::new(4), Share::default());
+        let (optional, request) = (Work::optional(share.clone()), Work::new(Some(share), true));
+        (0..3).for_each(|job| jobs.push(optional.clone(), job));
+        jobs.push(request, 9);
+        assert_eq!(started(&mut jobs, 2), [9, 0]);
+        optional.followers.store(1, Relaxed);
+        jobs.promote(&optional);
+        assert_eq!(started(&mut jobs, 0), [1, 2]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use crate::{
     admission::{Class, Holder, Permit, Use},
-    state::node::Node,
+    state::{node::Node, window::ORDINARY_LEAVES},
 };
 use forkwood_store::{ChangeCounts, WINDOW_KEY_BYTES};
 use forkwood_trees::{Code, Result};
@@ -15,8 +15,6 @@ const CHANGE_BYTES: u64 = 512;
 const PADDING_BYTES: u64 = 64;
 /// A leader holds an entry about this many times over: as received, logged, and sent to each voter.
 const ENTRY_COPIES: u64 = 16;
-/// A full window takes no block with more new leaves than this.
-const ORDINARY_LEAVES: u64 = 1 << 16;
 const COMMIT_MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -35,17 +33,11 @@ impl Node {
             )));
         }
         let store = self.replica.store()?;
-        let window_bytes = (store.window_keys() + counts.new_leaves) * WINDOW_KEY_BYTES;
-        let most_leaves = if window_bytes <= sizes.window_bytes {
-            u64::MAX
-        } else if window_bytes <= sizes.ordinary_window_bytes {
-            ORDINARY_LEAVES
-        } else {
-            // Some blocks must always be taken, so that a full window can move on.
-            let each_bytes = sizes.ordinary_window_bytes / 2 / store.chain().history_blocks.max(1);
-            ORDINARY_LEAVES.min(each_bytes / WINDOW_KEY_BYTES)
-        };
-        if counts.new_leaves > most_leaves {
+        let keys = store.window_keys() + counts.new_leaves;
+        if self.most_window_keys(&store, counts.new_leaves).is_some_and(|most| keys > most) {
+            let fits_ordinary = keys * WINDOW_KEY_BYTES <= sizes.ordinary_window_bytes;
+            let most_leaves =
+                if fits_ordinary { ORDINARY_LEAVES } else { self.always_taken(&store) };
             return Err(Code::Overloaded.because(format!(
                 "the window's keys fill `window_budget_bytes`, so a block may have at most \
                  {most_leaves} new leaves"

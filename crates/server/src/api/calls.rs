@@ -2,6 +2,7 @@
 
 mod membership;
 
+use crate::settings::credentials::Identity;
 use crate::{
     admission::{Permit, Pulse, Seat, Use},
     api::{
@@ -202,14 +203,18 @@ impl Router {
         let read = ReadCall::at(path);
         if is_fork || read.is_some() {
             let max_lag = MaxLag::of(request.headers());
+            let caller = match request.headers().contains_key(wire::NO_BUILDING_HEADER) {
+                true => caller.as_validator(),
+                false => caller.clone(),
+            };
             let refusals = self.node.counters.refusals.clone();
             let (body, connection) = (request.into_body(), caller.connection.clone());
             let mut head = http::Response::default();
-            tell_news(&self.node, head.headers_mut());
+            tell_news(&self.node, Some(&caller.identity), head.headers_mut());
             let Ok(stream) = Stream::accept(body, respond, head, connection, refusals) else {
                 return;
             };
-            let (node, caller) = (self.node.clone(), caller.clone());
+            let node = self.node.clone();
             let Some(read) = read else {
                 return self.node.spawn(session::serve(
                     node,
@@ -252,9 +257,13 @@ impl Router {
 }
 
 /// What a client learns from any response.
-fn tell_news(node: &Node, response: &mut http::HeaderMap) {
+fn tell_news(node: &Node, identity: Option<&Identity>, response: &mut http::HeaderMap) {
+    use std::sync::atomic::Ordering::Relaxed;
     membership::tell(&node.replica, response);
-    if let slow_by_us @ 1.. = node.slow_by_us.load(std::sync::atomic::Ordering::Relaxed) {
+    // A builder needs whole cores, which the quiet servers may not have for it.
+    let is_reader = || identity.is_some_and(|it| it.require(Access::Proposer).is_err());
+    let avoided_by_us = Some(node.avoided_by_us.load(Relaxed)).filter(|it| *it > 0 && is_reader());
+    if let slow_by_us @ 1.. = node.slow_by_us.load(Relaxed).max(avoided_by_us.unwrap_or(0)) {
         response.insert(wire::SLOW_HEADER, slow_by_us.into());
     }
 }
@@ -305,6 +314,7 @@ async fn through_tonic(
     });
     let max_lag = MaxLag::of(request.headers());
     request.extensions_mut().insert(max_lag);
+    let identity = request.extensions().get::<Arc<Identity>>().cloned();
     // No call uses the others, and decoded they can take as much memory as all the rest of it.
     *request.headers_mut() = <_>::default();
     let (mut head, mut body) = tokio::select! {
@@ -315,7 +325,7 @@ async fn through_tonic(
     if let Some(refusal) = status.as_ref().and_then(wire::from_status) {
         refusals.count(refusal.code);
     }
-    tell_news(node, &mut head.headers);
+    tell_news(node, identity.as_deref(), &mut head.headers);
     let mut answers = Answers::new(call, &mut head.extensions);
     let is_all = http_body::Body::is_end_stream(&body);
     let mut outbox =

@@ -17,7 +17,7 @@ pub(crate) fn is_list(read: &Read) -> bool {
     matches!(read, Read::SharedValues { keys: SharedKeys::Listed(_), .. })
 }
 
-/// Looks `lists` up here and there. Hold their memory until it returns.
+/// Hands `lists` to the store here and there. Hold their memory until it returns.
 pub(crate) async fn publish(
     node: &Node,
     caller: &Caller,
@@ -31,9 +31,7 @@ pub(crate) async fn publish(
         let others = others_to_tell(node);
         elsewhere = Some(node.replica.store()?.pass_keys_on(others, publisher, at, lists.clone()));
     }
-    let (_, answers) =
-        tokio::join!(OptionFuture::from(elsewhere), snapshot.try_read_as(&caller.cpu, lists));
-    answers?.into_iter().try_for_each(|answer| answer.map(drop))
+    tokio::join!(OptionFuture::from(elsewhere), snapshot.take_published_keys(&caller.cpu, lists)).1
 }
 
 /// Gives the lists that `reads` name, to whoever has their digests from a proposal.

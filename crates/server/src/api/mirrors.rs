@@ -23,11 +23,12 @@ pub(crate) async fn pull(
     memory.resize(total_bytes)?;
     // It may be a file's mapping, and no account bounds the number of those.
     let reply = Vec::from(reply);
+    let version = node.replica.version().0;
     let starts = stream::iter((0..reply.len()).step_by(PIECE_BYTES));
     Ok(Box::pin(starts.map(move |start| {
         let _until_the_last_piece = &memory;
         let data = reply[start..reply.len().min(start + PIECE_BYTES)].into();
-        Ok(PullPiece { total_bytes, data })
+        Ok(PullPiece { total_bytes, data, version })
     })))
 }
 

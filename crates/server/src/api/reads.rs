@@ -117,9 +117,12 @@ async fn answer(
         let empty = stream::encode(Response { seq: 0, body }, None, false, memory, place).await;
         return stream.send(empty.bytes, place.holder()).await.map_err(refusal);
     }
+    // A view fetches by such calls. Any other read is one that its fork must give way to.
+    let is_fetch = reads.iter().all(|read| matches!(read, Read::Values { .. }));
+    let cpu = if is_fetch { caller.cpu.for_newest_fork() } else { caller.cpu.clone() };
     let answering = match call {
         ReadCall::GetKeys => key_lists::get(snapshot, reads).boxed().left_future(),
-        _ => snapshot.try_read_as(&caller.cpu, reads).right_future(),
+        _ => snapshot.try_read_as(&cpu, reads).right_future(),
     };
     let answers = tokio::select! {
         biased;

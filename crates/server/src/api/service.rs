@@ -4,7 +4,7 @@ use crate::{
     api::{effects::attempt_to_administer, events},
     gauges::{
         lag::MaxLag,
-        rebalancing::{LOAD_REPORT_LIFE, validator_servers},
+        rebalancing::{LOAD_REPORT_LIFE, avoided_servers, validator_servers},
     },
     settings::credentials::{Access, Identity},
     state::node::{Caller, Node},
@@ -20,10 +20,7 @@ use forkwood_trees::{
     AttemptId, BlockNumber, ChainVersion, Code, HashFunction, HeadHold, Height, ProposalId, Result,
     ServerId, TreeKind,
 };
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 use tonic::{Request, Response, Status, codegen::BoxStream};
 
 /// The number of `Description.genesis_toml`, which can take hundreds of megabytes.
@@ -101,6 +98,9 @@ impl Service {
             Some(Asked::Reinstate(id)) => AdminCommand::reinstate(ServerId(id)),
             Some(Asked::PrepareStop(id)) => AdminCommand::PrepareStop { id: ServerId(id) },
             Some(Asked::CancelStop(id)) => AdminCommand::CancelStop { id: ServerId(id) },
+            Some(Asked::RaiseClusterVersion(to)) => {
+                AdminCommand::RaiseClusterVersion(forkwood_store::ClusterVersion(to))
+            }
             Some(Asked::SetHistoryBlocks(blocks)) => {
                 let command = Command::Administer { attempt, setting: Setting::History(blocks) };
                 return self.0.submit(command, caller, MaxLag::default()).await.map(drop);
@@ -110,8 +110,7 @@ impl Service {
                 self.0.check_has_caught_up()?;
                 let mut drains = self.0.drains.lock();
                 if drains.insert(attempt) {
-                    self.0.draining.store(draining, Relaxed);
-                    self.0.replica.set_draining(draining);
+                    self.0.set_draining(draining);
                 }
                 return Ok(());
             }
@@ -147,6 +146,8 @@ impl Forkwood for Service {
         let caller = request.extensions().get::<Arc<Identity>>();
         let may = |role| caller.is_some_and(|caller| caller.require(role).is_ok());
         let load_reports = self.0.replica.load_reports(Duration::MAX);
+        let recent = self.0.replica.load_reports(LOAD_REPORT_LIFE);
+        let avoided = avoided_servers(&recent).into_iter().filter(|_| !may(Access::Proposer));
         let mut response = Response::new(proto::Description {
             cluster_id: self.0.config.cluster.clone(),
             server_id: self.0.config.id.0,
@@ -163,15 +164,13 @@ impl Forkwood for Service {
                 .iter()
                 .filter(|(_, load_report)| load_report.is_slow())
                 .map(|(id, load_report)| (id.0, load_report.slow_by_us))
+                .chain(avoided.map(|(id, by_us)| (id.0, by_us)))
                 .collect(),
             local_only: load_reports
                 .iter()
                 .filter_map(|(id, load_report)| load_report.is_local_only.then_some(id.0))
                 .collect(),
-            validator_servers: validator_servers(&self.0.replica.load_reports(LOAD_REPORT_LIFE))
-                .into_iter()
-                .map(|id| id.0)
-                .collect(),
+            validator_servers: validator_servers(&recent).into_iter().map(|id| id.0).collect(),
             may_commit: may(Access::Committer),
             may_publish: may(Access::Proposer),
             is_restored: self.0.replica.is_restored(),
@@ -183,7 +182,7 @@ impl Forkwood for Service {
     }
 
     async fn tip(&self, request: Request<Empty>) -> Reply<proto::Header> {
-        reply(async { Ok((&*self.0.current(max_lag(&request)).await?.tip()).into()) }).await
+        reply(async { Ok((&*self.0.for_tip(max_lag(&request)).await?.tip()).into()) }).await
     }
 
     async fn get_header(&self, request: Request<proto::Block>) -> Reply<proto::Header> {

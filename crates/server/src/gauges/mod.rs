@@ -8,3 +8,4 @@ pub mod ration;
 pub mod rebalancing;
 pub mod slowness;
 pub mod stats;
+pub mod stolen;

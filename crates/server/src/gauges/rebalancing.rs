@@ -8,6 +8,7 @@
 //! stream of messages. So where there are servers enough, validators *gather* on a few for each
 //! copy, and builders have the rest. Every server works out which from the same load reports.
 
+use super::stolen;
 use crate::settings::credentials::Identity;
 use forkwood_replica::LoadReport;
 use forkwood_trees::{BlockNumber, ServerId};
@@ -111,14 +112,32 @@ pub(crate) fn validator_servers(load_reports: &LoadReports) -> BTreeSet<ServerId
     chosen.into_iter().filter(|(_, it)| !it.is_slow()).map(|(id, _)| id).collect()
 }
 
-fn allowed_regulars(me: ServerId, load_reports: &LoadReports) -> u64 {
+/// The sound servers among which validators choose.
+fn choices(load_reports: &LoadReports) -> Vec<(ServerId, &LoadReport)> {
     let gathering = validator_servers(load_reports);
+    let takes_validators = |(id, it): &(ServerId, &LoadReport)| {
+        !it.is_slow() && (gathering.is_empty() || gathering.contains(id))
+    };
+    open_servers(load_reports).filter(takes_validators).collect()
+}
+
+fn all_regulars(load_reports: &LoadReports) -> u64 {
+    open_servers(load_reports).map(|(_, it)| u64::from(it.regulars)).sum()
+}
+
+/// See [`stolen::avoided`].
+pub(crate) fn avoided_servers(load_reports: &LoadReports) -> BTreeMap<ServerId, u32> {
+    stolen::avoided(choices(load_reports), all_regulars(load_reports))
+}
+
+fn allowed_regulars(me: ServerId, load_reports: &LoadReports) -> u64 {
+    let (choices, avoided) = (choices(load_reports), avoided_servers(load_reports));
     let cores = |(id, it): (ServerId, &LoadReport)| {
-        let takes_validators = !it.is_slow() && (gathering.is_empty() || gathering.contains(&id));
+        let takes_validators = choices.iter().any(|it| it.0 == id) && !avoided.contains_key(&id);
         if takes_validators { u64::from(it.cores) } else { 0 }
     };
     let all_cores: u64 = open_servers(load_reports).map(cores).sum();
-    let regulars: u64 = open_servers(load_reports).map(|(_, it)| u64::from(it.regulars)).sum();
+    let regulars = all_regulars(load_reports);
     match open_servers(load_reports).find(|(id, _)| *id == me).map(cores) {
         Some(own) if all_cores > 0 => (ALLOWED_PERCENT * regulars * own).div_ceil(100 * all_cores),
         // Its clients are on its own machine, or have nowhere better to go.
@@ -228,6 +247,13 @@ mod tests {
         slow_down(&mut load_reports, [8]);
         assert_eq!(validator_servers(&load_reports), (9..=14).map(ServerId).collect());
         assert_eq!(allowed(&load_reports, [8, 14]), [0, 23]);
+    }
+
+    #[test]
+    fn the_share_of_a_server_that_is_avoided_goes_to_the_rest() {
+        let mut load_reports = cluster(3, 0);
+        load_reports.get_mut(&ServerId(1)).unwrap().stolen_percent = 50;
+        assert_eq!(allowed(&load_reports, [1, 2]), [0, 13]);
     }
 
     #[test]

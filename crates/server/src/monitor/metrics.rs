@@ -54,6 +54,8 @@ const COUNTED: &[(&str, MetricType, &str, &str)] = &[
     ("layer_bytes", Gauge, "layer_bytes", "The disk that those blocks take"),
     ("finality_lag_blocks", Gauge, "finality_lag_blocks", "How far behind the tip the last `finalize` is"),
     ("window_keys", Gauge, "window_keys", "Keys of those blocks, which are indexed in memory"),
+    ("blocks_left_for_keys", Gauge, "blocks_left_for_keys", "Blocks like the newest until the window's keys fill their budget, if they will"),
+    ("blocks_left_for_disk", Gauge, "blocks_left_for_disk", "Blocks like the newest until the window fills the disk, if it will"),
     ("hash_cache_bytes", Gauge, "hash_cache_bytes", "How much of the hash cache is filled"),
     ("archive_bytes", Gauge, "archive_bytes", "An archive's history on disk"),
     ("archive_gaps", Gauge, "archive_gaps", "Stretches of blocks that an archive has missed"),
@@ -235,6 +237,8 @@ impl Scrape {
         self.gauge("drop_to_block", "How far layers may be deleted", map.floor.drop_to.0);
         let help = "The room that the holders lack for a state that is a tenth larger";
         self.gauge("holders_lacking_bytes", help, health.lacking_bytes());
+        let help = "How long the holders' room lasts at the last hour's growth, if there was any";
+        self.values.extend(health.days_of_room().map(|it| (Gauge, "holders_room_days", help, it)));
         let mut by_zone = |name, help, of: fn(&ZoneHealth) -> f64| {
             let values = health.zones.iter().map(|(zone, it)| (escaped(zone), of(it)));
             self.families.push((Gauge, name, help, "zone", values.collect()));

@@ -1,7 +1,12 @@
 //! Tells the other servers of this one's load and speed, and acts on what they tell.
 
 use crate::{
-    gauges::{probe::Probe, rebalancing::LOAD_REPORT_LIFE, slowness::Slowness},
+    gauges::{
+        probe::Probe,
+        rebalancing::{LOAD_REPORT_LIFE, avoided_servers},
+        slowness::Slowness,
+        stolen::Stolen,
+    },
     state::node::Node,
 };
 use forkwood_replica::LoadReport;
@@ -24,6 +29,7 @@ pub(crate) fn report_load(node: &Node) {
         regulars: node.forks.rebalancing.regulars() as u32,
         probe_us: node.probe_us.load(Relaxed),
         slow_by_us: node.slow_by_us.load(Relaxed),
+        stolen_percent: node.stolen_percent.load(Relaxed),
         next_entry: node.replica.next_entry(),
         ..LoadReport::default()
     });
@@ -31,6 +37,8 @@ pub(crate) fn report_load(node: &Node) {
 
 pub(crate) async fn run(node: Arc<Node>, mut probe: Probe) {
     let (me, mut slowness) = (node.config.id, Slowness::default());
+    let proc_stat = node.config.proc_stat.clone().unwrap_or("/proc/stat".into());
+    let mut stolen = Stolen::default();
     loop {
         let began = Instant::now();
         tokio::time::sleep(PERIOD).await;
@@ -54,7 +62,10 @@ pub(crate) async fn run(node: Arc<Node>, mut probe: Probe) {
             (1.., 0) => tracing::info!(probe_us, "this machine no longer counts as slow"),
             _ => {}
         }
+        node.stolen_percent.store(stolen.read(&proc_stat), Relaxed);
         report_load(&node);
-        node.forks.rebalancing.review(me, &node.replica.load_reports(LOAD_REPORT_LIFE));
+        let load_reports = node.replica.load_reports(LOAD_REPORT_LIFE);
+        node.avoided_by_us.store(avoided_servers(&load_reports).remove(&me).unwrap_or(0), Relaxed);
+        node.forks.rebalancing.review(me, &load_reports);
     }
 }

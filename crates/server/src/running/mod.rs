@@ -7,4 +7,5 @@ pub mod listener;
 pub mod load_reports;
 pub mod reclaiming;
 pub mod serve;
+pub mod stopping;
 pub mod upkeep;

@@ -1,13 +1,12 @@
-//! A server's life: founding its data, starting, and stopping without cutting a slot short.
+//! A server's life: founding its data, and running until it is to stop.
 
 use crate::{
     ServerConfig,
     api::calls::Router,
     monitor,
-    running::{full_disk::once_there_is_room, holder, listener::Listener, upkeep},
+    running::{full_disk::once_there_is_room, holder, listener::Listener, stopping, upkeep},
     settings::credentials::Identity,
     state::{
-        forks::LiveFork,
         limiting::Limiter,
         node::Node,
         tasks::{Tasks, control_threads},
@@ -18,14 +17,7 @@ use forkwood_control::FirstHolders;
 use forkwood_replica::{Replica, ReplicaConfig, Role};
 use forkwood_store::{Options, Store};
 use forkwood_trees::{Code, Genesis, HashKernel, Result};
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
-};
-
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(6);
-/// For the whole of an orderly stop. To leave it unfinished is as safe as a crash.
-const STOP_TIMEOUT: Duration = Duration::from_secs(25);
+use std::sync::Arc;
 
 /// Creates the data of one of a new cluster's servers. Without this, a server only ever joins.
 pub fn found(
@@ -152,24 +144,17 @@ async fn run(
         failure = node.replica.stopped() => Err(failure),
         () = shutdown => Ok(()),
     };
-    let stop = async {
-        if result.is_ok() {
-            let_busy_forks_finish(&node).await;
+    let (limit, is_requested) = (node.config.stop_timeout(), result.is_ok());
+    let stop = async move {
+        if is_requested {
+            stopping::wind_down(&node).await;
         }
         // Peers must still be heard while the leadership is handed over.
         node.replica.shutdown().await;
         owner.end().await;
     };
-    // Not on the forks' threads, which a disk that hangs may all hold.
-    let overdue = node.control.spawn(async { tokio::time::sleep(STOP_TIMEOUT).await });
-    tokio::select! {
-        biased;
-        () = stop => result,
-        _ = overdue => result.and(Err(Code::Unavailable.because(format!(
-            "it did not finish stopping within {STOP_TIMEOUT:?}, so its disk may hang; its next \
-             start recovers as after a crash"
-        )))),
-    }
+    let stopped = stopping::in_time(limit, control.handle(), stop).await;
+    result.and(stopped)
 }
 
 /// A server that hashed wrongly would take its own sound files for damaged, and replace them.
@@ -182,13 +167,4 @@ fn check_hash_kernel() -> Result<()> {
          FORKWOOD_PORTABLE_HASH=1 selects the portable one",
         HashKernel::in_use()
     )))
-}
-
-async fn let_busy_forks_finish(node: &Node) {
-    node.draining.store(true, Relaxed);
-    let started = Instant::now();
-    let in_mid_slot = |fork: &Arc<LiveFork>| fork.watcher.idle() < node.config.busy_span();
-    while started.elapsed() < SHUTDOWN_TIMEOUT && node.forks.all().iter().any(in_mid_slot) {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
 }

@@ -4,6 +4,7 @@ use crate::{gauges::lag::MaxLag, state::node::Node};
 use forkwood_replica::Phase;
 use forkwood_store::Store;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
+use futures::FutureExt;
 use std::{
     future::pending,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -38,6 +39,15 @@ impl Node {
         self.wait_within(max_lag, self.replica.current()).await
     }
 
+    /// [`Node::current`], but a caller that bears any lag also waits out a return. A plain fork's
+    /// client gives the fork up when the tip is refused, so that must not come early.
+    pub async fn for_tip(&self, max_lag: MaxLag) -> Result<Store> {
+        match max_lag {
+            MaxLag(None) => self.replica.current().await,
+            MaxLag(Some(_)) => self.current(max_lag).await,
+        }
+    }
+
     /// The store, once it has had `block`. If it has already, its lag does not matter.
     pub async fn with_block(&self, block: BlockNumber, max_lag: MaxLag) -> Result<Store> {
         let store = self.wait_within(max_lag, self.replica.with_block(block)).await?;
@@ -48,6 +58,12 @@ impl Node {
     /// Redirects the caller if this server lags too far. Even a fork of a block that is here is
     /// better off elsewhere, as it may want to commit.
     pub fn check_lag(&self, MaxLag(most): MaxLag) -> Result<()> {
+        if most.is_some()
+            && let Some(returning) = self.replica.until_returning().now_or_never()
+        {
+            self.counters.calls_sent_on.fetch_add(1, Relaxed);
+            return Err(returning);
+        }
         let too_long = self.lag.since().zip(most).filter(|(since, most)| since.elapsed() >= *most);
         too_long.map_or(Ok(()), |(since, _)| Err(self.redirect(since)))
     }
@@ -76,6 +92,13 @@ impl Node {
         MaxLag(most): MaxLag,
         store: impl Future<Output = Result<Store>>,
     ) -> Result<Store> {
+        let store = async {
+            tokio::select! {
+                biased;
+                store = store => store,
+                returning = self.replica.until_returning() => Err(returning),
+            }
+        };
         let Some(most) = most else { return store.await };
         let since = self.lag.since().unwrap_or_else(Instant::now);
         timeout_at(since + most, store).await.unwrap_or_else(|_| {

@@ -15,7 +15,10 @@ use forkwood_trees::{Code, Error, ForkId, Result};
 use parking_lot::Mutex;
 use std::{
     collections::{HashMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Instant,
 };
 use tokio::sync::mpsc;
@@ -45,13 +48,27 @@ pub(crate) struct Forks {
     pub load: Load,
     pub rebalancing: Rebalancing,
     live: Mutex<HashMap<ForkId, Arc<LiveFork>>>,
+    /// Read and written under the lock of `live`.
+    is_closed: AtomicBool,
     /// The forks that ended lately, each with its owner's name and the reason.
     ended: Mutex<VecDeque<(ForkId, String, Error)>>,
 }
 
 impl Forks {
-    pub fn add(&self, fork: LiveFork) {
-        self.live.lock().insert(fork.watcher.id(), Arc::new(fork));
+    pub fn add(&self, fork: LiveFork) -> Result<()> {
+        let mut live = self.live.lock();
+        if self.is_closed.load(Relaxed) {
+            return Err(Code::Unavailable.because("the server is stopping"));
+        }
+        live.insert(fork.watcher.id(), Arc::new(fork));
+        Ok(())
+    }
+
+    /// If there is no fork, there never is again: one that is being opened is refused, and not lost.
+    pub fn close_if_empty(&self) -> bool {
+        let live = self.live.lock();
+        self.is_closed.fetch_or(live.is_empty(), Relaxed);
+        live.is_empty()
     }
 
     pub fn remove(&self, id: ForkId, owner: &Account, why: Error) {

@@ -8,4 +8,5 @@ pub mod node;
 pub mod readiness;
 pub mod status;
 pub mod tasks;
+pub mod window;
 pub mod witness_cache;

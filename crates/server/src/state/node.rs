@@ -55,9 +55,12 @@ pub(crate) struct Node {
     pub drains: Mutex<HashSet<AttemptId>>,
     pub lag: Lag,
     pub findings: Findings,
-    /// These two are as in a [`forkwood_replica::LoadReport`].
+    /// These three are as in a [`forkwood_replica::LoadReport`].
     pub probe_us: AtomicU32,
     pub slow_by_us: AtomicU32,
+    pub stolen_percent: AtomicU32,
+    /// What that adds to a request, while validators should avoid this server for it, or else 0.
+    pub avoided_by_us: AtomicU32,
     /// Readers' calls can have a proposal given up, and the chain keeps each such verdict for good.
     pub readers_entries: Ration,
     pub started: Instant,
@@ -75,6 +78,13 @@ pub(crate) struct Caller {
     /// The share of the CPU. Each connection has its own, since many clients may have the same
     /// identity.
     pub cpu: Share,
+}
+
+impl Caller {
+    /// For a call that says that it builds nothing. It keeps its role, and shares as a reader does.
+    pub fn as_validator(&self) -> Self {
+        Self { audience: self.audience.as_reader(), ..self.clone() }
+    }
 }
 
 impl Node {
@@ -109,6 +119,8 @@ impl Node {
             lag: Lag::default(),
             findings: Findings::new(&config),
             probe_us: 0.into(),
+            stolen_percent: 0.into(),
+            avoided_by_us: 0.into(),
             slow_by_us: 0.into(),
             readers_entries: Ration::default(),
             started: Instant::now(),
@@ -147,6 +159,13 @@ impl Node {
         }
         let (id, reason) = (self.config.id, self.replica.status().reason);
         Err(Code::Unavailable.because(format!("server {id} has yet to catch up: {reason}")))
+    }
+
+    /// A server that has begun to stop stays drained.
+    pub fn set_draining(&self, is_draining: bool) {
+        let is_draining = is_draining || self.replica.is_stopping();
+        self.draining.store(is_draining, Relaxed);
+        self.replica.set_draining(is_draining);
     }
 
     pub fn check_takes_forks(&self) -> Result<()> {

@@ -9,7 +9,7 @@ use forkwood_disk::hung_read;
 use forkwood_proto::proto::{BlockRange, ServerStatus};
 use forkwood_proto::wire::Traffic;
 use forkwood_replica::{ReplicaStatus, StatusSource};
-use forkwood_store::{ArchiveSummary, Store};
+use forkwood_store::{ArchiveSummary, ClusterVersion, Store};
 use forkwood_trees::{BlockNumber, Code, Error};
 use rustix::time::{ClockId, clock_gettime};
 use std::{
@@ -40,6 +40,7 @@ pub(crate) fn of_process(
         monitor: monitor.to_string(),
         hash_kernel: format!("{:?}", forkwood_trees::HashKernel::in_use()),
         version: config.build.unwrap_or(env!("CARGO_PKG_VERSION")).into(),
+        newest_version: ClusterVersion::NEWEST.0,
         limits: Some(limiter.report()),
         pid: std::process::id(),
         ..ServerStatus::default()
@@ -75,6 +76,7 @@ impl Node {
             joining: replica.is_joining,
             leader: replica.leader.map(|id| id.0),
             term: replica.term,
+            cluster_version: self.replica.version().0,
             applied_entries: replica.applied_entries,
             relay: replica.relay.map(|id| id.0),
             forks: forks.len() as u64,
@@ -97,6 +99,7 @@ impl Node {
         add_counters(&mut status, counters);
         if let Ok(store) = self.replica.store() {
             add_store(&mut status, &store);
+            add_counters(&mut status, self.blocks_left(&store, replica.room_bytes));
         }
         if let Some(holder) = self.replica.holder_status() {
             add_holder(&mut status, holder);
@@ -126,6 +129,8 @@ impl Node {
             ("regulars", self.forks.rebalancing.regulars()),
             ("probe_us", self.probe_us.load(Relaxed).into()),
             ("slow_by_us", self.slow_by_us.load(Relaxed).into()),
+            ("stolen_percent", self.stolen_percent.load(Relaxed).into()),
+            ("avoided_by_us", self.avoided_by_us.load(Relaxed).into()),
             ("log_bytes", replica.log_bytes),
             ("purged_entries", replica.purged_entries),
             ("peer_bytes_sent", replica.peer_bytes_sent),

@@ -36,6 +36,17 @@ impl Audience {
         let name = blake3::hash(writer.name.as_bytes());
         if builds { Self::Builder(name) } else { Self::Reader(name) }
     }
+
+    pub fn as_reader(self) -> Self {
+        match self {
+            Self::Builder(name) => Self::Reader(name),
+            reader => reader,
+        }
+    }
+
+    pub fn builds(self) -> bool {
+        matches!(self, Self::Builder(_))
+    }
 }
 
 pub(crate) type Key = (WriteDigest, Audience);

@@ -119,6 +119,28 @@ async fn a_readers_write_is_known_to_others_only_if_a_published_block_shows_it()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn validators_that_may_commit_share_a_published_block_s_writes_if_they_say_what_they_are() {
+    let cluster = Cluster::of(1).await;
+    let (builder, built_bytes) =
+        replay(&cluster.client("builder", Access::Proposer).await, 0..100).await;
+    builder.publish().await.unwrap();
+    let committer = async |name, says_so| {
+        let client = cluster.client(name, Access::Committer).await;
+        if says_so {
+            client.expect_no_building();
+        }
+        replay(&client, 0..200).await
+    };
+    // Nothing of a rival's becomes known, and of a validator's only the published half.
+    let (_rival, _) = committer("rival", false).await;
+    let (first, first_bytes) = committer("first", true).await;
+    let (second, second_bytes) = committer("second", true).await;
+    let halves = [first_bytes, second_bytes].map(|it| (it as f64 / built_bytes as f64).round());
+    assert_eq!(halves, [2.0, 1.0], "{first_bytes} and {second_bytes} against {built_bytes}");
+    assert_eq!(second.commit(vec![]).await.unwrap().trees, first.roots().await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_reader_finds_no_work_of_another_reader_done() {
     let cluster = Cluster::of(1).await;
     let mut forks = Vec::new();

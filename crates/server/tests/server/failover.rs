@@ -159,10 +159,30 @@ async fn a_fork_is_closed_though_its_program_ends_right_after_dropping_it() {
 async fn a_slow_upload_is_not_taken_for_a_dead_connection() {
     let cluster = Cluster::of(1).await;
     let fork = watchful_client(&cluster).await.fork(None).await.unwrap();
-    let before = cluster.proxy(1).connections_accepted();
+    let before = cluster.proxy(1).uploaded_bytes();
     cluster.proxy(1).slow_uplink(110_000);
     fork.write(notes(1..8000)).await.unwrap();
-    assert_eq!(cluster.proxy(1).connections_accepted(), before);
+    // A connection that was replaced would have taken a tenth of the write with it, or more.
+    let uploaded = cluster.proxy(1).uploaded_bytes() - before;
+    assert!(uploaded < 8000 * 32 * 11 / 10, "{uploaded}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_keeps_no_fork_on_a_server_that_greets_no_new_connection() {
+    let cluster = Cluster::of(3).await;
+    let mut fork = ReplayableFork::open(&watchful_client(&cluster).await, None).await.unwrap();
+    let home = fork.server();
+    cluster.proxy(home).isolate();
+    let others = || (1..=3).filter(|&id| id != home).map(|id| cluster.proxy(id).uploaded_bytes());
+    let (before, began) = (others().sum::<u64>(), std::time::Instant::now());
+    let writing = async { assert!(fork.submit(vec![notes(1..9000).into()]).await[0].is_ok()) };
+    let doubting = async {
+        until(async || others().sum::<u64>() > before + 50_000).await;
+        // By its size, the upload explains two seconds.
+        assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+    };
+    tokio::join!(writing, doubting);
+    assert_eq!(fork.rebuilds(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -170,6 +170,31 @@ async fn a_window_that_is_full_of_keys_takes_only_ordinary_blocks_until_it_has_m
     until(async || commit(70_000).await.is_ok()).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn status_counts_down_to_the_block_that_the_window_refuses() {
+    let limits = Limits { window_budget_bytes: Some(4 << 20), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let client = cluster.admin().await;
+    let left = async || {
+        let status = client.status_of(1).await.unwrap();
+        status.counters.get("blocks_left_for_keys").copied()
+    };
+    let commit = async || {
+        let fork = client.fork(None).await?;
+        fork.write(notes(1..70_001)).await?;
+        fork.commit(vec![]).await
+    };
+    assert_eq!(left().await, None);
+    for expected in [2, 1, 0] {
+        commit().await.unwrap();
+        assert_eq!(left().await, Some(expected));
+    }
+    assert_eq!(commit().await.unwrap_err().code, Code::Overloaded);
+    client.administer(forkwood_client::AdminCommand::SetHistoryBlocks(1)).await.unwrap();
+    until(async || left().await.is_none()).await;
+    commit().await.unwrap();
+}
+
 /// On one thread, so that the server cannot accept before the caller has hung up.
 #[tokio::test]
 async fn no_handshake_is_spent_on_a_caller_that_has_given_up() {

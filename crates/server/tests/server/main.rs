@@ -2,6 +2,7 @@
 
 mod access;
 mod branches;
+mod building_in_parts;
 mod building_views;
 mod chain;
 mod commit_outcome;
@@ -13,6 +14,7 @@ mod events;
 mod executor_view;
 mod expected_roots;
 mod failover;
+mod forecasts;
 mod fork_order;
 mod held_heads;
 mod keepers;
@@ -42,6 +44,7 @@ mod squash;
 mod standard_grpc;
 mod support;
 mod timing;
+mod validators;
 mod verifying_view;
 mod view_edges;
 mod waiting_witnesses;

@@ -77,6 +77,8 @@ impl Cluster {
             let hosts = &[host.clone(), forkwood_server::cluster_uri(cluster_name)];
             let files = cluster.authority.issue(home, &name, Access::Peer, hosts, 1).unwrap();
             config.tls = Some(files.beside(&home.join("server.toml")));
+            // Many tests stop a server to lose its forks.
+            config.stop_wait_ms = Some(0);
             edit(&mut config);
             cluster.configs.push(config);
             cluster.proxies.push(Proxy::to(address).await);

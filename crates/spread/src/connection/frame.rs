@@ -185,3 +185,17 @@ impl Outbox {
         Poll::Ready(Ok(()))
     }
 }
+
+#[test]
+fn golden_bytes() {
+    use {Kind::*, Recipient::*};
+    let mut outbox = Outbox::opening(RoundSize::Large, b"i");
+    let mut expected = vec![0xfe, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, b'i'];
+    let kinds = [Request(Server), Request(Extents), Request(Base), Pulse, Reply, Refusal];
+    assert_eq!(kinds.len() + 1, KINDS.len(), "a new kind needs golden bytes");
+    for (byte, kind) in (1..).zip(kinds) {
+        outbox.put(kind, 0x0807, [&b"ab"[..]]);
+        expected.extend([2, 0, 0, 0, 7, 8, 0, 0, 0, 0, 0, 0, byte, b'a', b'b']);
+    }
+    assert_eq!((outbox.frames, RoundSize::Small.mark()), (expected, 0xfd));
+}

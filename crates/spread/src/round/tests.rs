@@ -1,8 +1,7 @@
 use super::*;
 use forkwood_state::base::PartId;
-use forkwood_state::base::query::Hit;
 use forkwood_state::keys::Search;
-use forkwood_trees::{LeafIndex, TreeKind};
+use forkwood_trees::LeafIndex;
 
 /// The settled queries, and the leaves that were found for any.
 fn summary(answers: Answers) -> (Vec<bool>, Vec<(usize, u64)>) {

@@ -11,6 +11,7 @@ const ROUNDS: u32 = 3000;
 
 struct Simulation {
     routes: Routes,
+    width: u64,
     now: Instant,
     draws: u64,
     /// The rounds in each message.
@@ -29,18 +30,22 @@ struct Outcome {
 
 impl Simulation {
     fn new(sharing: usize) -> Self {
+        Self::of_width(WIDTH, sharing)
+    }
+
+    fn of_width(width: u64, sharing: usize) -> Self {
         let cut = Cut::Extents(ExtentLevel::MAX);
         let holder = |id| {
-            let extent = ExtentId { tree: TreeId::NOTES, number: (id % WIDTH) as u32 };
+            let extent = ExtentId { tree: TreeId::NOTES, number: (id % width) as u32 };
             Holder::new(Batcher::new(ServerId(id), cut).into(), PartSet::from_iter([extent]), false)
         };
-        let routes = Routes { cut, holders: (0..WIDTH * COPIES).map(holder).collect() };
-        Self { routes, now: Instant::now(), draws: 0, sharing }
+        let routes = Routes { cut, holders: (0..width * COPIES).map(holder).collect() };
+        Self { routes, width, now: Instant::now(), draws: 0, sharing }
     }
 
     /// A reply takes 2.5 to 3.5 ms, and what `extra_ms` makes of its holder and a random fraction.
     fn run(&mut self, name: &str, extra_ms: impl Fn(u64, f64) -> f64) -> Outcome {
-        let Self { routes, now, draws, sharing } = self;
+        let Self { ref routes, width, ref mut now, ref mut draws, sharing } = *self;
         let mut draw = || {
             *draws += 1;
             xxh3_64(&draws.to_le_bytes()) as f64 / u64::MAX as f64
@@ -50,19 +55,19 @@ impl Simulation {
         let (mut outcome, weight) = (Outcome::default(), 1.0 / f64::from(ROUNDS));
         for _ in 0..ROUNDS {
             let mut chosen = routes.choose(&all, &[], Health::Down, false, *now);
-            routes.add_seconds(&mut chosen, *sharing == 1, *now);
-            let mut first_ms = [f64::INFINITY; WIDTH as usize];
+            routes.add_seconds(&mut chosen, sharing == 1, *now);
+            let mut first_ms = vec![f64::INFINITY; width as usize];
             for (batcher, _) in chosen {
                 let (holder, ms) = (batcher.holder.0, delay_ms(batcher.holder.0));
                 batcher.pace().note(Duration::from_secs_f64(ms / 1e3), *now);
-                let first_ms = &mut first_ms[(holder % WIDTH) as usize];
+                let first_ms = &mut first_ms[(holder % width) as usize];
                 *first_ms = first_ms.min(ms);
                 outcome.messages += weight;
-                outcome.own_messages += weight * f64::from(holder < WIDTH);
+                outcome.own_messages += weight * f64::from(holder < width);
             }
             let ms = first_ms.into_iter().fold(0.0, f64::max);
             outcome.ms += weight * ms;
-            outcome.own_ms += weight * (0..WIDTH).map(&mut delay_ms).fold(0.0, f64::max);
+            outcome.own_ms += weight * (0..width).map(&mut delay_ms).fold(0.0, f64::max);
             *now += Duration::from_secs_f64(ms / 1e3);
         }
         println!("{name}, {sharing} to a message: {outcome:.2?}");
@@ -139,4 +144,12 @@ fn a_second_copy_is_asked_over_a_network_unless_rounds_queue() {
     assert!(near.messages < 13.7, "{near:?}");
     let busy = Simulation::new(15).settle("all tails", |_, draw| stall_ms(draw));
     assert!(busy.messages < 13.5, "{busy:?}");
+}
+
+#[test]
+fn a_copy_of_over_thirty_holders_is_not_asked_twice() {
+    let messages = |width| Simulation::of_width(width, 1).run("even", |_, _| 0.0).messages;
+    let (narrow, wide) = (messages(30), messages(31));
+    // Trials add 3%.
+    assert!(narrow > 1.9 * 30.0 && wide < 1.05 * 31.0, "{narrow} and {wide}");
 }

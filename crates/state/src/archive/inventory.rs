@@ -5,6 +5,7 @@ use crate::inventory::{BlockSet, HistoryId, Intake, Inventory};
 use crate::superblock::{Place, Superblock};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
+use itertools::Itertools;
 use std::path::Path;
 
 impl Archive {
@@ -12,7 +13,8 @@ impl Archive {
     /// volume is not mounted.
     pub(super) fn identify(disk: &Disk, data_dir: &Path) -> Result<HistoryId> {
         if !disk.is_read_only() && !Self::exists(data_dir)? {
-            Superblock::new(Place::History).save_in(disk, &Place::History.within(data_dir))?;
+            let place = Place::History;
+            Superblock::next_in(data_dir, place)?.save_in(disk, &place.within(data_dir))?;
         }
         Ok(HistoryId(Self::superblock(data_dir)?.disk))
     }
@@ -42,22 +44,32 @@ impl Archive {
     /// Comes before a store that has `folded` is replaced. No history has had the blocks from there
     /// to the next store's, and only this directory can know that.
     pub fn note_replacement(disk: &Disk, data_dir: &Path, folded: BlockNumber) -> Result<()> {
-        let skip = |it: &mut Superblock| it.skipped = it.skipped.with(&BlockSet::after(folded));
+        let never_had = BlockSet::after(Self::newest_layer(disk, data_dir)?.max(folded));
+        let skip = |it: &mut Superblock| {
+            it.skipped = it.skipped.with(&BlockSet::after(folded));
+            it.unseen = it.unseen.with(&never_had);
+        };
         Superblock::update(disk, (data_dir, Place::Data), skip).map(drop)
     }
 
-    /// Ends any replacement with the store that has `folded`, and returns all that was skipped. An
+    /// Ends any replacement with the store that has `folded`, and reads what was skipped. An
     /// operator who has emptied the directory, but saved its layers, has shown where its store ended.
-    pub(super) fn end_replacement(&self, data_dir: &Path, folded: BlockNumber) -> Result<BlockSet> {
-        let noted = Superblock::of_directory(data_dir)?.skipped;
-        let saved = self.taken()?.into_iter().min().map(BlockSet::since).unwrap_or_default();
-        let skipped = noted.with(&saved).without(&BlockSet::after(folded));
-        if skipped != noted && !self.disk.is_read_only() {
-            let at = (data_dir, Place::Data);
-            let _a_full_disk_still_serves =
-                Superblock::update(&self.disk, at, |it| it.skipped = skipped.clone());
+    pub(super) fn end_replacement(&mut self, data_dir: &Path, folded: BlockNumber) -> Result<()> {
+        let (noted, later) = (Superblock::of_directory(data_dir)?, BlockSet::after(folded));
+        self.skipped = noted.skipped.without(&later);
+        self.unseen = noted.unseen.without(&later);
+        if let Some((first, last)) = self.taken()?.into_iter().minmax().into_option() {
+            let saved = BlockSet::since(first).without(&later).without(&self.skipped);
+            self.skipped = self.skipped.with(&saved);
+            self.unseen = self.unseen.with(&saved.within(&BlockSet::after(last)));
         }
-        Ok(skipped)
+        let ended = (self.skipped.clone(), self.unseen.clone());
+        if ended != (noted.skipped, noted.unseen) && !self.disk.is_read_only() {
+            let end = |it: &mut Superblock| (it.skipped, it.unseen) = ended;
+            let _a_full_disk_still_serves =
+                Superblock::update(&self.disk, (data_dir, Place::Data), end);
+        }
+        Ok(())
     }
 
     pub fn id(&self) -> HistoryId {
@@ -79,7 +91,8 @@ impl Archive {
         let unopened = self.unopened().into_iter().map(|origin| origin..=tip);
         let written = BlockSet::from_iter(self.spans().iter().map(|span| span.blocks()));
         inventory.possible.blocks = written.with(&unopened.chain(self.ranges(tip)).collect());
-        inventory.intake = Intake { folded, written, skipped: self.skipped.clone() };
+        let (skipped, unseen) = (self.skipped.clone(), self.unseen.clone());
+        inventory.intake = Intake { folded, written, skipped, unseen, ..Intake::default() };
         inventory.history = Some(self.id);
     }
 }

@@ -57,6 +57,7 @@ pub struct Archive {
     id: HistoryId,
     /// See [`Intake::skipped`](crate::inventory::Intake).
     skipped: BlockSet,
+    unseen: BlockSet,
     /// Names the store. One that is made anew, as by a copy or a restore, has another name.
     store: u64,
     /// The spans that start with a canonical block, by origin.
@@ -107,6 +108,7 @@ impl Archive {
             dir: data_dir.join(ARCHIVE),
             id: HistoryId::default(),
             skipped: BlockSet::default(),
+            unseen: BlockSet::default(),
             store: state.base.name(),
             held: ArcSwap::default(),
             awaited: Mutex::default(),
@@ -123,7 +125,7 @@ impl Archive {
             archive.install_all_renewed()?;
         }
         archive.id = Self::identify(disk, data_dir)?;
-        archive.skipped = archive.end_replacement(data_dir, state.base.folded())?;
+        archive.end_replacement(data_dir, state.base.folded())?;
         let spans = archive.open_spans(state)?;
         let mut strangers = archive.admit(spans, state.chain)?;
         for origin in archive.unopened() {

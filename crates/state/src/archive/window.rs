@@ -52,6 +52,16 @@ impl Archive {
         Ok(())
     }
 
+    /// The newest block that has a layer in `data_dir`, taken or not, or block 0.
+    pub(super) fn newest_layer(disk: &Disk, data_dir: &Path) -> Result<BlockNumber> {
+        let layers = data_dir.join(LAYERS);
+        let mut newest = BlockNumber::default();
+        for dir in [layers.join(WINDOW), layers, data_dir.join(ARCHIVE).join(WINDOW)] {
+            newest = blocks_in(disk, &dir)?.into_iter().fold(newest, Ord::max);
+        }
+        Ok(newest)
+    }
+
     /// The newest of the layers that were taken.
     pub fn newest_taken(&self) -> Result<Option<BlockNumber>> {
         Ok(self.taken()?.into_iter().max())

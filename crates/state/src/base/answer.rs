@@ -7,10 +7,10 @@ use super::held::PartTable;
 use super::index::has_reach;
 use super::layout::Layout;
 use super::parts::PartSet;
-use super::query::{Hit, Query, Reply, Wanted};
+use super::query::{Asked, Hit, Query, Reply, Wanted};
 use super::records::RecordBatch;
 use super::{Folding, HeldParts, PartId, Record, part::Part};
-use crate::keys::{Candidates, IndexSnapshot, Search};
+use crate::keys::{Candidates, IndexSnapshot, Screening, Search};
 use crate::record::Group;
 use forkwood_trees::{BlockNumber, Code, LeafIndex, MAX_TREE_SIZE, Result, TreeId};
 use smallvec::SmallVec;
@@ -19,6 +19,8 @@ use std::time::Instant;
 
 /// Room for the rest of a reply, which is encoded behind its records: this much, and for each hit.
 const REST_BYTES: [usize; 2] = [192, 24];
+/// Keys whose filters' cache misses are allowed to overlap.
+const SCREENED_AT_ONCE: usize = 32;
 
 /// What the key indexes say of some queries.
 #[derive(Default)]
@@ -27,9 +29,9 @@ struct Searched {
     parts: PartSet,
     /// The newest block that one of the indexes had.
     block: BlockNumber,
-    /// The places of the queries whose keys have passed the filters.
-    places: Vec<usize>,
-    /// For each of those, the leaves that may answer it.
+    /// The queries for records, and those whose keys have passed the filters, with their places.
+    queries: Vec<(usize, Query)>,
+    /// For each of those keys, the leaves that may answer it. It is empty if an index is damaged.
     candidates: Vec<Candidates>,
 }
 
@@ -55,10 +57,13 @@ impl Located<'_> {
 
 impl HeldParts {
     /// Answers for the parts that are here. All the queries wait for the disk together.
-    pub async fn answer(&self, queries: &[Query]) -> Result<Reply> {
-        for query in queries {
-            let kind = self.layout(query.tree)?.kind;
-            if matches!(query.wanted, Wanted::Record(at) if !at.is_stored(kind, MAX_TREE_SIZE)) {
+    pub async fn answer(&self, queries: &[Asked<'_>]) -> Result<Reply> {
+        for asked in queries {
+            let (Asked::One(Query { tree, .. }) | Asked::Lows { tree, .. }) = *asked;
+            let kind = self.layout(tree)?.kind;
+            if let Asked::One(Query { wanted: Wanted::Record(record), .. }) = asked
+                && !record.is_stored(kind, MAX_TREE_SIZE)
+            {
                 return Err(Code::InvalidArgument.because("a query for a record that no tree has"));
             }
         }
@@ -68,7 +73,7 @@ impl HeldParts {
         let here = || parts.entries().filter(|(id, _)| *id != PartId::TOP);
         let folded = here().map(|(_, part)| part.folded_at_least()).min().unwrap_or_default();
         let searched = self.search_own(&parts.ids, queries).await;
-        let located = self.locate_all(&parts, queries, &searched);
+        let located = self.locate_all(&parts, &searched);
         let mut batch = wanting(&located);
         batch.wait().await?;
         let room = located.iter().map(|it| it.query.hit_bytes(it.layout.kind) + REST_BYTES[1]);
@@ -98,23 +103,19 @@ impl HeldParts {
     /// Sends the disk the reads that valid `queries` will need, and does not wait for them.
     pub async fn read_ahead(&self, queries: &[Query]) {
         let parts = self.parts.load_full();
-        let searched = self.search_own(&parts.ids, queries).await;
-        wanting(&self.locate_all(&parts, queries, &searched)).read_ahead();
+        let queries = Vec::from_iter(queries.iter().copied().map(Asked::One));
+        let searched = self.search_own(&parts.ids, &queries).await;
+        wanting(&self.locate_all(&parts, &searched)).read_ahead();
     }
 
     /// Locates the records that the queries name, and the groups of the leaves that were suggested.
-    fn locate_all<'a>(
-        &'a self,
-        parts: &'a PartTable,
-        queries: &'a [Query],
-        searched: &Searched,
-    ) -> Vec<Located<'a>> {
-        let mut located = Vec::with_capacity(searched.places.len() + queries.len() / 8);
-        let mut suggested = searched.places.iter().zip(&searched.candidates).peekable();
-        for (place, query) in queries.iter().enumerate() {
+    fn locate_all<'a>(&'a self, parts: &'a PartTable, searched: &'a Searched) -> Vec<Located<'a>> {
+        let mut located = Vec::with_capacity(searched.queries.len());
+        let mut suggested = searched.candidates.iter();
+        for &(place, ref query) in &searched.queries {
             let leaves: &[LeafIndex] = match query.wanted {
                 Wanted::Record(_) => &[LeafIndex(0)],
-                Wanted::Key(..) => suggested.next_if(|it| *it.0 == place).map_or(&[], |it| it.1),
+                Wanted::Key(..) => suggested.next().map_or(&[], |it| it),
             };
             for &leaf in leaves {
                 let layout = &self.layouts[query.tree.at()];
@@ -129,15 +130,12 @@ impl HeldParts {
     }
 
     /// Searches the `held` parts.
-    async fn search_own(&self, held: &PartSet, queries: &[Query]) -> Searched {
-        let key_at = |place: usize| match &queries[place] {
-            Query { tree, wanted: Wanted::Key(search, key), .. } => Some((*tree, *search, key)),
-            _ => None,
+    async fn search_own(&self, held: &PartSet, asked: &[Asked<'_>]) -> Searched {
+        let tree_of_key = |asked: &Asked| match *asked {
+            Asked::One(Query { wanted: Wanted::Record(_), .. }) => 0,
+            Asked::One(Query { tree, .. }) | Asked::Lows { tree, .. } => 1 << tree.0,
         };
-        let trees: u32 = (0..queries.len()).filter_map(key_at).fold(0, |all, it| all | 1 << it.0.0);
-        if trees == 0 {
-            return Searched::default();
-        }
+        let trees: u32 = asked.iter().map(tree_of_key).fold(0, |all, tree| all | tree);
         let is_asked = |tree: TreeId| trees >> tree.0 & 1 == 1;
         let covered = self.indexed_in(&held.of_trees(is_asked), is_asked);
         let snapshot = |it: &Layout| match is_asked(it.tree) {
@@ -145,34 +143,86 @@ impl HeldParts {
             false => None,
         };
         let indexes: SmallVec<[_; 8]> = self.layouts.iter().map(snapshot).collect();
-        let mut screened = Vec::with_capacity(queries.len());
-        screened.extend((0..queries.len()).filter_map(|place| {
-            let (tree, search, key) = key_at(place)?;
-            let with_gaps = has_reach(&self.layouts[tree.at()]);
-            Some((place, indexes[tree.at()].as_ref()?.screen(search, key, with_gaps)))
-        }));
-        let keys = screened.len();
-        let places = Vec::from_iter(screened.into_iter().filter(|it| it.1.passes()).map(|it| it.0));
-        let asked = places.iter().map(|&place| {
-            let (tree, search, key) = key_at(place).expect("only keys were screened");
-            (indexes[tree.at()].as_ref().expect("and only those with an index"), search, key)
-        });
-        match IndexSnapshot::candidates(asked).await {
+        let (queries, keys) = self.screen(asked, &indexes);
+        let passed = || {
+            queries.iter().filter_map(|(_, query)| match &query.wanted {
+                Wanted::Key(search, key) => Some((query.tree, *search, key)),
+                Wanted::Record(_) => None,
+            })
+        };
+        let with_index = |(tree, search, key): (TreeId, _, _)| {
+            (indexes[tree.at()].as_ref().expect("only keys with an index pass"), search, key)
+        };
+        let searches = Vec::from_iter(passed().map(with_index));
+        match IndexSnapshot::candidates(searches.into_iter()).await {
             Ok(candidates) => {
                 let leaves: usize = candidates.iter().map(|found| found.len()).sum();
                 self.keys_searched.fetch_add(keys as u64, Ordering::Relaxed);
-                self.keys_filtered.fetch_add((keys - places.len()) as u64, Ordering::Relaxed);
+                self.keys_filtered.fetch_add((keys - candidates.len()) as u64, Ordering::Relaxed);
                 self.leaves_suggested.fetch_add(leaves as u64, Ordering::Relaxed);
                 let block = indexes.iter().flatten().map(IndexSnapshot::block).max();
                 // Merges drop the entries of a part that has left meanwhile.
                 let parts = self.indexed_in(&covered, is_asked);
-                Searched { parts, block: block.unwrap_or_default(), places, candidates }
+                Searched { parts, block: block.unwrap_or_default(), queries, candidates }
             }
             Err((nth, error)) => {
-                self.damaged_keys(queries[places[nth]].tree, error);
-                Searched::default()
+                let (tree, ..) = passed().nth(nth).expect("the error is of one of them");
+                self.damaged_keys(tree, error);
+                Searched { queries, ..Searched::default() }
             }
         }
+    }
+
+    /// Drops the keys for which the `indexes` have nothing. Returns the other queries with their
+    /// places, and how many keys had an index.
+    fn screen(
+        &self,
+        asked: &[Asked],
+        indexes: &[Option<IndexSnapshot>],
+    ) -> (Vec<(usize, Query)>, usize) {
+        let (mut kept, mut place, mut screened) = (Vec::with_capacity(asked.len()), 0, 0);
+        let index_of = |tree: TreeId| {
+            Some((indexes[tree.at()].as_ref()?, has_reach(&self.layouts[tree.at()])))
+        };
+        let mut cells = SmallVec::<[_; SCREENED_AT_ONCE]>::new();
+        let both_single = |a: &Asked, b: &Asked| matches!((a, b), (Asked::One(_), Asked::One(_)));
+        for run in asked.chunk_by(both_single).flat_map(|run| run.chunks(SCREENED_AT_ONCE)) {
+            if let [Asked::Lows { tree, with_path, keys }] = *run {
+                let firsts = (0..keys.count()).step_by(SCREENED_AT_ONCE);
+                for (first, (index, with_gaps)) in firsts.zip(index_of(tree).into_iter().cycle()) {
+                    let some = first..keys.count().min(first + SCREENED_AT_ONCE);
+                    screened += some.len();
+                    cells.extend(
+                        some.map(|at| (at, index.screen(Search::Low, &keys.get(at), with_gaps))),
+                    );
+                    kept.extend(cells.drain(..).filter(|it| it.1.passes()).map(|(at, _)| {
+                        (
+                            place + at,
+                            Query { with_path, ..Query::key(tree, Search::Low, keys.get(at)) },
+                        )
+                    }));
+                }
+                place += keys.count();
+                continue;
+            }
+            let single = |at: usize| match run[at] {
+                Asked::One(query) => query,
+                Asked::Lows { .. } => unreachable!("those make runs of their own"),
+            };
+            cells.extend((0..run.len()).filter_map(|at| match single(at) {
+                Query { wanted: Wanted::Record(_), .. } => Some((at, Screening::PASSED)),
+                Query { tree, wanted: Wanted::Key(search, key), .. } => {
+                    let (index, with_gaps) = index_of(tree)?;
+                    screened += 1;
+                    Some((at, index.screen(search, &key, with_gaps)))
+                }
+            }));
+            kept.extend(
+                cells.drain(..).filter(|it| it.1.passes()).map(|(at, _)| (place + at, single(at))),
+            );
+            place += run.len();
+        }
+        (kept, screened)
     }
 
     /// Appends its records, unless the leaf shows that it is not the one searched for.

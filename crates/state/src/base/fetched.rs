@@ -89,6 +89,14 @@ impl Answers {
         all
     }
 
+    /// Adds the answers of a later round, whose queries are at these `places` among this one's.
+    pub fn join(&mut self, later: Self, places: &[usize]) {
+        places.iter().zip(later.settled).for_each(|(&place, it)| self.settled[place] = it);
+        self.found
+            .extend(later.found.into_iter().map(|it| Found { query: places[it.query], ..it }));
+        self.folded = self.folded.min(later.folded);
+    }
+
     /// The answers to each `size` of the queries in turn.
     pub fn into_chunks(self, size: usize) -> Vec<Self> {
         let Self { settled, found, folded } = self;

@@ -1,7 +1,7 @@
 //! The parts in one directory, with their key indexes. A base has them, and so has a holder.
 
 use super::damage::Damage;
-use super::index::Indexes;
+use super::index::{Draft, Indexes};
 use super::layout::Layout;
 use super::part::Part;
 use super::parts::PartSet;
@@ -10,6 +10,7 @@ use arc_swap::ArcSwap;
 use forkwood_disk::Disk;
 use forkwood_trees::{Code, Error, Genesis, Result, TreeHasher, TreeId, TreeSpec};
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -28,12 +29,15 @@ pub struct HeldParts {
     /// The parts that can be read here.
     pub(super) parts: ArcSwap<PartTable>,
     pub(super) indexes: Indexes,
+    pub(super) drafts: Mutex<BTreeMap<TreeId, Draft>>,
     /// Held by whoever writes to a part or changes `parts`. Readers never take it.
     pub(super) writer: Mutex<()>,
     pub damage: Mutex<Damage>,
     pub(super) written_bytes: AtomicU64,
     /// Steps that have moved keys to a lower level of an index.
     pub key_merges: AtomicU64,
+    /// The entries of the indexes that were built or widened.
+    pub keys_indexed: AtomicU64,
     /// Keys searched for as a holder, those of them that its filters stopped, and the leaves that
     /// the index suggested for the rest.
     pub keys_searched: AtomicU64,
@@ -81,10 +85,12 @@ impl HeldParts {
             hashers: genesis.trees.iter().map(TreeHasher::new).collect(),
             parts: ArcSwap::default(),
             indexes: genesis.iter().map(|_| Default::default()).collect(),
+            drafts: Mutex::default(),
             writer: Mutex::default(),
             damage: Mutex::default(),
             written_bytes: AtomicU64::default(),
             key_merges: AtomicU64::default(),
+            keys_indexed: AtomicU64::default(),
             keys_searched: AtomicU64::default(),
             keys_filtered: AtomicU64::default(),
             leaves_suggested: AtomicU64::default(),

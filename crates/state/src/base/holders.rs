@@ -29,6 +29,10 @@ pub trait Holders: Send + Sync {
         early: Option<UnboundedSender<Answers>>,
     ) -> BoxFuture<'a, Result<Answers>>;
 
+    /// How many times as many queries a message should have as for a narrow copy, to be of as much
+    /// use to its holder.
+    fn widening(&self) -> usize;
+
     /// Whether each extent has a holder that is not known to be silent.
     fn are_heard(&self, base: &Base) -> bool;
 }

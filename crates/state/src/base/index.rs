@@ -8,10 +8,11 @@ use super::held_leaves::HeldLeaves;
 use super::layout::Layout;
 use super::parts::PartSet;
 use super::{HeldParts, PartId, part::Part};
-use crate::keys::{Entry, FoldedKeys, Leaves};
+use crate::keys::{Entry, FoldedKeys, KeysBuilder, Leaves};
 use crate::layer::Layer;
 use arc_swap::ArcSwapOption;
 use forkwood_trees::{BlockNumber, Code, Error, Leaf, Result, TreeId};
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -35,6 +36,15 @@ impl Index {
     }
 }
 
+/// Sorted entries of parts that have yet to join their tree's index. Folds do not outdate those of a
+/// full stripe: its keys are final, and an old reach stays an upper bound.
+pub(super) struct Draft {
+    pub builder: KeysBuilder,
+    pub parts: PartSet,
+    /// The stripes whose every leaf it has.
+    pub stripes: HashSet<u64>,
+}
+
 /// By tree. `None` until an index has been built.
 pub(super) type Indexes = Vec<ArcSwapOption<Index>>;
 
@@ -43,6 +53,10 @@ pub fn keys_path(base_dir: &Path, tree: TreeId) -> PathBuf {
 }
 
 impl HeldParts {
+    pub(super) fn draft_path(&self, tree: TreeId) -> PathBuf {
+        keys_path(&self.dir, tree).with_extension("draft")
+    }
+
     pub fn index(&self, tree: TreeId) -> Option<Arc<Index>> {
         self.indexes[tree.at()].load_full()
     }
@@ -142,6 +156,9 @@ impl HeldParts {
 
     /// Stops trusting the indexes for a part that is leaving. The caller holds the writer's lock.
     pub(super) fn unindex(&self, part: PartId) {
+        for (tree, _) in self.drafts.lock().extract_if(.., |_, draft| draft.parts.contains(part)) {
+            let _or_the_next_build_does = self.disk.remove_all(&self.draft_path(tree));
+        }
         for slot in &self.indexes {
             if let Some(index) = slot.load_full() {
                 let parts = index.parts.difference(&PartSet::from_iter([part]));

@@ -32,6 +32,50 @@ pub enum Wanted {
     Key(Search, #[serde(with = "key_bytes")] Field),
 }
 
+/// A stretch of a message, as a holder has read it.
+#[derive(Clone, Copy)]
+pub enum Asked<'a> {
+    One(Query),
+    /// Searches for low leaves. A wide copy's holder drops nearly all at a glance, so they stay as
+    /// they came.
+    Lows {
+        tree: TreeId,
+        with_path: bool,
+        keys: Keys<'a>,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub enum Keys<'a> {
+    Whole(&'a [[u8; 32]]),
+    /// Each stands for the largest key that starts so.
+    Short(&'a [[u8; SHORT_KEY_BYTES]]),
+}
+
+/// Among ten billion random keys, one in 300 million starts like another.
+pub const SHORT_KEY_BYTES: usize = 8;
+
+impl Keys<'_> {
+    pub fn count(self) -> usize {
+        match self {
+            Self::Whole(keys) => keys.len(),
+            Self::Short(keys) => keys.len(),
+        }
+    }
+
+    #[inline]
+    pub fn get(self, at: usize) -> Field {
+        match self {
+            Self::Whole(keys) => Field::new(keys[at]),
+            Self::Short(keys) => {
+                let mut key = [u8::MAX; 32];
+                key[..SHORT_KEY_BYTES].copy_from_slice(&keys[at]);
+                Field::new(key)
+            }
+        }
+    }
+}
+
 /// A key as one run of bytes. A [`Field`] is 32 numbers, which take several times as long.
 mod key_bytes {
     use forkwood_trees::Field;

@@ -131,6 +131,11 @@ impl Base {
             .then(|| Query { with_path, ..Query::record(tree, group) })
     }
 
+    /// [`Holders::widening`](super::Holders::widening), or 1 for a whole base.
+    pub fn widening(&self) -> usize {
+        self.holders.get().map_or(1, |holders| holders.widening())
+    }
+
     /// Whether a holder of each part is heard from, now or soon.
     pub async fn hears_holders_within(&self, patience: Duration) -> bool {
         let Some(holders) = self.holders.get() else { return false };

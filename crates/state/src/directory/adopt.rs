@@ -3,22 +3,28 @@
 use super::{Claim, volumes::TIED};
 use crate::archive::Archive;
 use crate::inventory::BlockSet;
-use crate::superblock::{History, Place, Superblock};
+use crate::superblock::{History, PLACES, Place, Superblock};
 use forkwood_trees::{Code, Result};
 
 impl Claim {
+    /// No word of an operator's lets a program into a volume that a later release has barred.
+    fn check_is_not_barred(&self) -> Result<()> {
+        PLACES.iter().try_for_each(|it| Superblock::version_in(&it.within(&self.dir)).map(drop))
+    }
+
     /// The volumes that are in the directory now are its own.
     pub fn adopt_volumes(&self) -> Result<()> {
+        self.check_is_not_barred()?;
         let (disk, dir) = (&self.disk, &*self.dir);
         for place in [Place::Data, Place::History] {
             if Superblock::is_lost_in(&place.within(dir)) {
-                Superblock::new(place).save_in(disk, &place.within(dir))?;
+                Superblock::next_in(dir, place)?.save_in(disk, &place.within(dir))?;
             }
         }
         let own = Superblock::update(disk, (dir, Place::Data), |_| ())?;
         for place in TIED {
             if place.within(dir).try_exists()? {
-                let adopted = Superblock { disk: own.disk, ..Superblock::new(place) };
+                let adopted = Superblock { disk: own.disk, ..Superblock::next_in(dir, place)? };
                 adopted.save_in(disk, &place.within(dir))?;
             }
         }
@@ -27,6 +33,7 @@ impl Claim {
 
     /// The history that it has had, or may have had, is gone for good.
     pub fn end_history(&self) -> Result<()> {
+        self.check_is_not_barred()?;
         if Archive::exists(&self.dir)? {
             let why = format!("{} has a history; to end that, delete it", self.dir.display());
             return Err(Code::InvalidArgument.because(why));
@@ -38,12 +45,14 @@ impl Claim {
     /// Its history is the newest copy. So it has never had the blocks that it lacks, unless the log
     /// has seen them there, and its oldest witnesses are gone for good.
     pub fn accept_gaps(&self) -> Result<()> {
+        self.check_is_not_barred()?;
         let (disk, dir) = (&self.disk, &*self.dir);
         if !Archive::exists(dir)? {
             return Err(Code::InvalidArgument.because(format!("{} has no history", dir.display())));
         }
         let all = BlockSet::since(Default::default());
-        Superblock::update(disk, (dir, Place::Data), |it| it.skipped = all)?;
+        let excuse = |it: &mut Superblock| (it.skipped, it.unseen) = (all, BlockSet::default());
+        Superblock::update(disk, (dir, Place::Data), excuse)?;
         Superblock::update(disk, (dir, Place::History), |it| it.first_order = None).map(drop)
     }
 }

@@ -1,7 +1,7 @@
 //! Whether `base/` and `layers/` are their directory's, since either may be mounted or unmounted at
 //! any time. Each has its superblock from before anything else is written there.
 
-use super::{DRAFT, INCOMING, entries};
+use super::{DRAFT, EXTENTS, INCOMING, entries};
 use crate::archive::Archive;
 use crate::base::{PartId, holdings::HOLDS, index::KEYS};
 use crate::names::is_among_layers;
@@ -210,7 +210,8 @@ impl Volumes {
         let Superblock { disk: id, server, .. } = self.update(disk, |_| ())?;
         for Volume { place, path, found, .. } in &self.volumes {
             let user = found.clone().and_then(|it| it.user).filter(|_| server.is_none());
-            let due = Superblock { disk: id, server, user, ..Superblock::new(*place) };
+            let due =
+                Superblock { disk: id, server, user, ..Superblock::next_in(&self.dir, *place)? };
             // A new one is made aside, or a crash could leave what passes for a mount point.
             let draft = self.dir.join(format!("{DRAFT}{}", place.name()));
             let at = if path.try_exists()? { path } else { &draft };
@@ -227,6 +228,10 @@ impl Volumes {
     /// For a directory without a store: no volume that an earlier one had there is its own any more.
     pub fn disown(&self, disk: &Disk) -> Result<()> {
         match self.own.server {
+            // Extents that a restore keeps stay barred to earlier programs.
+            None if !self.own.version.is_first() && self.dir.join(EXTENTS).try_exists()? => {
+                Superblock::new(Place::Data).at_least(self.own.version).save_in(disk, &self.dir)
+            }
             None => Superblock::remove_from(disk, &self.dir),
             Some(_) => {
                 let forget =

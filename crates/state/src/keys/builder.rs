@@ -136,7 +136,11 @@ fn merge(merger: &Merger, runs: &[Arc<IndexSegment>]) -> Result<Vec<Arc<IndexSeg
     let merge_stretch = |at: usize| {
         let bounds @ [start, end] = [at.checked_sub(1).map(|at| &cuts[at]), cuts.get(at)];
         let (mut merged, mut read) = (Vec::new(), Vec::new());
-        for run in runs {
+        let is_apart = |run: &IndexSegment| {
+            start.is_some_and(|start| run.last().ceiling < start.ceiling)
+                || end.is_some_and(|end| end.ceiling < run.first().ceiling)
+        };
+        for run in runs.iter().filter(|run| !is_apart(run)) {
             // A page's first entry may rank above `end` and yet stand for a key below it.
             let past =
                 end.map_or(usize::MAX, |end| run.fences.rank(end) + 1).min(run.listing.pages);

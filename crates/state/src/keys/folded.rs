@@ -40,6 +40,8 @@ pub struct IndexSnapshot(Guard<Arc<Version>>);
 pub struct Screening<'a>([Cell<'a>; LEVELS]);
 
 impl Screening<'_> {
+    pub const PASSED: Self = Self([Cell::MARKED; LEVELS]);
+
     /// False only if the search would give no candidate.
     #[inline]
     pub fn passes(&self) -> bool {
@@ -57,7 +59,7 @@ impl IndexSnapshot {
     #[inline]
     pub fn screen(&self, search: Search, key: &Field, with_gaps: bool) -> Screening<'_> {
         if search == Search::Low && !with_gaps {
-            return Screening([Cell::MARKED; LEVELS]);
+            return Screening::PASSED;
         }
         let probe = Entry::whole(key, LeafIndex(u64::MAX));
         Screening(self.0.levels.each_ref().map(|level| level.cell_of(&probe, with_gaps)))

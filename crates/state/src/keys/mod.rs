@@ -20,7 +20,7 @@ mod window;
 pub use builder::KeysBuilder;
 pub use directory::Scope;
 pub use entry::Entry;
-pub use folded::{FoldedKeys, IndexSnapshot};
+pub use folded::{FoldedKeys, IndexSnapshot, Screening};
 pub use merge::Shape;
 pub use window::{PreparedKeys, SortedKeys, WindowKeys};
 

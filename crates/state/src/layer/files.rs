@@ -1,5 +1,6 @@
 //! The directory of layer files, each named by its block's number.
 
+use super::frame::Records;
 use super::write::{TreeBody, TreePlan, head_of};
 use super::{Layer, Section, links, table::LayerTable};
 use crate::names::SET_ASIDE;
@@ -45,22 +46,27 @@ impl StagedFile {
         &self.opened.as_ref().expect("installing a file consumes it").0
     }
 
-    /// Writes one tree's keys, which is all that its key index reads.
-    pub fn write_keys(&self, tree: TreeId, body: &TreeBody) -> Result<()> {
-        let (file, section) = self.place_of(tree, body)?;
+    /// Writes some of one tree's groups and nodes.
+    pub fn write_records(&self, tree: TreeId, records: &Records) -> Result<()> {
+        let (file, section) = self.place_of(tree);
+        let write =
+            |(at, piece): &(usize, Bytes)| file.write_at(piece, (section.groups + at) as u64);
+        Ok(records.0.iter().try_for_each(write)?)
+    }
+
+    /// Writes the rest of that tree: its positions, and its keys, which are all that its index reads.
+    pub fn write_lists(&self, tree: TreeId, body: &TreeBody) -> Result<()> {
+        let (file, section) = self.place_of(tree);
+        if section.counts != body.counts {
+            return Err(Code::Corrupt.because("a layer differs from its plan"));
+        }
+        write_pieces(file, section.positions, &body.pieces[..1])?;
         write_pieces(file, section.keys, &body.pieces[body.pieces.len() - 1..])
     }
 
-    /// Writes the rest of that tree. The layer is whole once every tree has had both.
-    pub fn write_records(&self, tree: TreeId, body: &TreeBody) -> Result<()> {
-        let (file, section) = self.place_of(tree, body)?;
-        write_pieces(file, section.positions, &body.pieces[..body.pieces.len() - 1])
-    }
-
-    fn place_of(&self, tree: TreeId, body: &TreeBody) -> Result<(&File, &Section)> {
+    fn place_of(&self, tree: TreeId) -> (&File, &Section) {
         let (layer, file) = self.opened.as_ref().expect("installing a file consumes it");
-        let section = Some(&layer.sections[tree.at()]).filter(|it| it.counts == body.counts);
-        Ok((file, section.ok_or_else(|| Code::Corrupt.because("a layer differs from its plan"))?))
+        (file, &layer.sections[tree.at()])
     }
 }
 

@@ -18,13 +18,18 @@ pub struct Frame {
     rows: Vec<Vec<u64>>,
 }
 
+/// Pieces of one tree's body, each with where it starts after the list of positions.
+#[derive(Clone)]
+pub struct Records(pub(super) Vec<(usize, Bytes)>);
+
 /// The records of one run of groups, as a file has them.
 pub struct Part {
-    groups: Bytes,
-    /// Level by level.
-    nodes: Vec<u8>,
-    /// Where each level ends in `nodes`.
-    ends: Vec<usize>,
+    /// The places of its groups.
+    pub span: Range<usize>,
+    /// The sum of the portable checksums of its groups, and of all the nodes on their paths.
+    pub digest: u64,
+    /// Its groups, and then level by level the nodes that are above no earlier group.
+    pub records: Records,
     pub(super) keys: Vec<(Field, LeafIndex)>,
 }
 
@@ -59,17 +64,17 @@ impl Frame {
         (0..all).step_by(groups).map(move |start| start..all.min(start + groups))
     }
 
-    /// For each stored level, lowest first, the nodes whose first changed group is in `span`.
-    pub fn nodes_of(&self, span: Range<usize>) -> impl Iterator<Item = &[u64]> {
-        let last = [span.start, span.end].map(|end| self.positions()[..end].last().copied());
+    /// For each stored level, lowest first, the nodes on the paths of the groups in `span`.
+    pub fn paths_of(&self, span: Range<usize>) -> impl Iterator<Item = &[u64]> {
+        let groups = &self.positions()[span];
         self.rows.iter().enumerate().map(move |(height, row)| {
-            let through = |group: u64| row.partition_point(|&node| node <= group >> height);
-            let [start, end] = last.map(|group| group.map_or(0, through));
-            &row[start..end]
+            let place = |group: &u64| row.partition_point(|&node| node < group >> height);
+            let ends = groups.first().zip(groups.last());
+            ends.map_or(&[][..], |(first, last)| &row[place(first)..=place(last)])
         })
     }
 
-    /// `groups` are the portable records of `span`, and `hashes` those of [`Frame::nodes_of`].
+    /// `groups` are the portable records of `span`, and `hashes` those of [`Frame::paths_of`].
     pub fn part(
         &self,
         span: Range<usize>,
@@ -77,39 +82,48 @@ impl Frame {
         mut hashes: impl Iterator<Item = Field>,
     ) -> Part {
         let Counts { kind, parent_size, mask, .. } = self.counts;
-        let (level, mut keys) = (record::group_level(kind), Vec::new());
+        let (lowest, mut keys, mut digest) = (record::group_level(kind), Vec::new(), 0);
         let records = groups.chunks_exact_mut(record::group_bytes(kind));
         for (record, position) in records.zip(&self.positions()[span.clone()]) {
-            for index in (position << level).max(parent_size)..(position + 1) << level {
+            for index in (position << lowest).max(parent_size)..(position + 1) << lowest {
                 let leaf = Group::leaf_of_record(kind, record, index);
                 keys.extend((!leaf.is_empty()).then_some((leaf.key, LeafIndex(index))));
             }
+            digest = record::add_checksum(digest, record);
             mask.apply(record);
         }
-        let all: usize = self.nodes_of(span.clone()).map(<[_]>::len).sum();
-        let (mut nodes, mut ends) = (Vec::with_capacity(all * NODE_BYTES), Vec::new());
-        for (row, level) in self.nodes_of(span).zip(level..) {
-            for (&position, hash) in row.iter().zip(&mut hashes) {
-                nodes.extend_from_slice(&record::encode_node(NodeAt { level, position }, hash));
-                mask.apply(&mut nodes);
+        let all: usize = self.paths_of(span.clone()).map(<[_]>::len).sum();
+        let (mut nodes, mut places) = (Vec::with_capacity(all * NODE_BYTES), Vec::new());
+        let earlier = self.positions()[..span.start].last();
+        let mut row_start = self.positions().len() * record::group_bytes(kind);
+        for ((paths, row), level) in self.paths_of(span.clone()).zip(&self.rows).zip(lowest..) {
+            let (shared, start) = (earlier.map(|group| group >> (level - lowest)), nodes.len());
+            for &position in paths {
+                let hash = hashes.next().expect("each node comes with its hash");
+                let mut node = record::encode_node(NodeAt { level, position }, hash);
+                digest = record::add_checksum(digest, &node);
+                if shared != Some(position) {
+                    mask.apply(&mut node);
+                    nodes.extend_from_slice(&node);
+                }
             }
-            ends.push(nodes.len());
+            let before = row.partition_point(|&position| Some(position) <= shared);
+            places.push((row_start + before * NODE_BYTES, start..nodes.len()));
+            row_start += row.len() * NODE_BYTES;
         }
-        assert_eq!(nodes.len(), all * NODE_BYTES, "each node comes with its hash");
-        Part { groups: groups.into(), nodes, ends, keys }
+        let nodes = Bytes::from(nodes);
+        let rows = places.into_iter().map(|(at, bytes)| (at, nodes.slice(bytes)));
+        let pieces =
+            [(span.start * record::group_bytes(kind), groups.into())].into_iter().chain(rows);
+        let records = Records(pieces.filter(|(_, piece)| !piece.is_empty()).collect());
+        Part { span, digest, records, keys }
     }
 
-    /// `parts` cover all the groups, in order.
-    pub fn join(&self, parts: Vec<Part>) -> TreeBody {
-        let mut nodes = Vec::with_capacity(self.counts.nodes as usize * NODE_BYTES);
-        for height in 0..self.rows.len() {
-            for Part { nodes: own, ends, .. } in &parts {
-                let start = ends[..height].last().map_or(0, |end| *end);
-                nodes.extend_from_slice(&own[start..ends[height]]);
-            }
-        }
-        assert_eq!(nodes.len(), self.counts.nodes as usize * NODE_BYTES, "no part is missing");
-
+    /// `None` unless `parts` have each group once.
+    pub fn join(&self, mut parts: Vec<Part>) -> Option<TreeBody> {
+        parts.sort_by_key(|part| (part.span.start, part.span.end));
+        let follow = |end, part: &Part| (part.span.start == end).then_some(part.span.end);
+        parts.iter().try_fold(0, follow).filter(|&end| end == self.positions().len())?;
         let mut keys = Vec::from_iter(parts.iter().flat_map(|part| &part.keys).copied());
         keys.sort_unstable();
         let mut sorted = Vec::with_capacity(keys.len() * KEY_BYTES);
@@ -120,14 +134,15 @@ impl Frame {
             self.counts.mask.apply(&mut sorted);
         }
 
-        let groups = parts.into_iter().map(|part| part.groups);
-        let pieces = [self.list.clone()].into_iter().chain(groups);
-        TreeBody {
+        let mut records = Vec::from_iter(parts.into_iter().flat_map(|part| part.records.0));
+        records.sort_unstable_by_key(|(at, _)| *at);
+        let pieces = [self.list.clone()].into_iter().chain(records.into_iter().map(|it| it.1));
+        Some(TreeBody {
             counts: Counts { keys: count(keys.len()), ..self.counts },
             positions: self.positions().to_vec(),
             old_hashes: Vec::new(),
-            pieces: pieces.chain([nodes.into(), sorted.into()]).collect(),
-        }
+            pieces: pieces.chain([sorted.into()]).collect(),
+        })
     }
 }
 

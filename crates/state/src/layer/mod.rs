@@ -90,6 +90,11 @@ impl Layer {
         Ok(layer)
     }
 
+    /// The length of the body that begins with these bytes, if they have all of its head.
+    pub fn length_of_body(start: &Bytes) -> Result<u64> {
+        Self::parse_head(start.clone()).map(|layer| layer.body_bytes as u64)
+    }
+
     fn parse_head(bytes: Bytes) -> Result<Self> {
         let bad = || damaged("a layer's head".into());
         let (version, head, mut end) = open_head(&bytes)?;

@@ -1,6 +1,6 @@
 //! Encoding a layer's body.
 
-use super::frame::Frame;
+use super::frame::{Frame, Records};
 use super::links::RECORD_BYTES as LINK_BYTES;
 use super::{Counts, Head, KEY_BYTES, MAGIC, PREAMBLE_BYTES, VERSION, levels};
 use crate::record::{self, CHECKSUM_BYTES, NODE_BYTES};
@@ -15,7 +15,7 @@ pub struct TreeBody {
     /// In a map whose body was made here, the hashes that those groups' leaves had in the parent.
     /// A [merge](TreeBody::merge) tells by them that a later layer wrote a group back as it was.
     pub old_hashes: Vec<Field>,
-    /// The last has the keys.
+    /// The first has the positions, and the last the keys.
     pub(super) pieces: Vec<Bytes>,
 }
 
@@ -62,7 +62,7 @@ impl TreeBody {
         let all = 0..frame.positions().len();
         let mut whole = frame.part(all, groups.concat(), hashes.into_iter().flatten());
         whole.keys = keys;
-        frame.join(vec![whole])
+        frame.join(vec![whole]).expect("the part has all the groups")
     }
 
     /// Whether a [merge](TreeBody::merge) that starts with it leaves out all that it should.
@@ -79,6 +79,14 @@ impl TreeBody {
 
     pub fn plan(&self) -> TreePlan {
         TreePlan { counts: self.counts, positions: self.positions.clone() }
+    }
+
+    /// All its groups and nodes.
+    pub fn records(&self) -> Records {
+        let place = |end: &mut usize, piece: &Bytes| {
+            Some((std::mem::replace(end, *end + piece.len()), piece.clone()))
+        };
+        Records(self.pieces[1..self.pieces.len() - 1].iter().scan(0, place).collect())
     }
 
     /// The tree's size before the layer, and its state after.

@@ -7,10 +7,12 @@ mod roots;
 mod source;
 pub mod stripe;
 pub mod subtree;
+mod summit;
 mod tree;
 
 pub use roots::StripeRoots;
 pub use source::{LeafSource, Seeded};
+pub use summit::{ExtentRoots, Summit};
 pub use tree::TreeLoader;
 
 use crate::base::ages::{LogEnd, Salt};

@@ -47,6 +47,11 @@ impl Seeded {
         Ok(Self { trees: trees.collect::<Result<_>>()?, roots: None })
     }
 
+    /// By tree.
+    pub fn sizes(&self) -> Vec<u64> {
+        self.trees.iter().map(SeededTree::size).collect()
+    }
+
     /// Has the load take the roots of stripes from `roots`, instead of hashing their leaves.
     pub fn knowing(self, roots: StripeRoots) -> Self {
         Self { roots: Some(roots), ..self }

@@ -62,6 +62,12 @@ impl<'a> TreeLoader<'a> {
 
     /// Returns the root of each stripe. `advance` is told the leaves of each stripe.
     pub fn run(self, advance: &(dyn Fn(u64) + Sync)) -> Result<Vec<Field>> {
+        let stripes = layout::stripes(self.size).collect();
+        self.run_on(stripes, advance)
+    }
+
+    /// [`TreeLoader::run`] for some stripes, among which must be all of the held parts'.
+    pub fn run_on(self, stripes: Vec<u64>, advance: &(dyn Fn(u64) + Sync)) -> Result<Vec<Field>> {
         let tree = self.layout.tree;
         let load = |stripe| {
             let indices = layout::stripe_leaves(stripe, self.size);
@@ -86,7 +92,7 @@ impl<'a> TreeLoader<'a> {
             }
             Ok(root)
         };
-        let roots = layout::stripes(self.size).into_par_iter().map(load).collect::<Result<_>>()?;
+        let roots = stripes.into_par_iter().map(load).collect::<Result<_>>()?;
         self.add_sorted_keys()?;
         let scope = Scope {
             base: self.salt.of_base(),

@@ -2,6 +2,8 @@
 //!
 //! Each opening for writing calls [`migrate`] first. Any step of it may be cut short and repeated.
 //! A field that an older file merely lacks needs none, and is handled where that file is read.
+//!
+//! A format of a later version is written only once [`raise_version`] has returned.
 
 pub mod format_1;
 mod history_move;
@@ -9,7 +11,8 @@ pub mod untied;
 
 use crate::chain_log::ChainLog;
 use crate::directory::{CHAIN, Volumes};
-use crate::superblock::markers;
+use crate::superblock::{Place, Superblock, UPDATING, markers};
+use crate::version::ClusterVersion;
 use forkwood_disk::Disk;
 use forkwood_trees::Result;
 use std::path::Path;
@@ -21,6 +24,26 @@ pub fn migrate(disk: &Disk, dir: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Bars `dir` and its volumes for good to the programs that do not know `version`. It blocks.
+pub fn raise_version(disk: &Disk, dir: &Path, version: ClusterVersion) -> Result<()> {
+    version.check_is_known("the cluster")?;
+    if !version.is_first() {
+        Superblock::update(disk, (dir, Place::Data), |it| it.version = it.version.max(version))?;
+        save_superblocks(disk, dir)?;
+    }
+    Ok(())
+}
+
+/// A volume may outlive its directory, so each gets the directory's version.
+fn save_superblocks(disk: &Disk, dir: &Path) -> Result<Vec<Superblock>> {
+    let _alone = UPDATING.lock();
+    // A volume's markers are read with its directory's, which is the last of these.
+    let all = Volumes::of(dir)?.superblocks()?;
+    let version = all.last().map(|own| own.version).unwrap_or_default();
+    let save = |it: &Superblock| it.clone().at_least(version).save_in(disk, &it.place.within(dir));
+    all.iter().try_for_each(save).map(|()| all)
+}
+
 /// Whether a writer's opening would bar `dir` to the release that has last used it.
 pub fn has_markers(dir: &Path) -> Result<bool> {
     markers::are_in(dir)
@@ -30,9 +53,7 @@ pub fn has_markers(dir: &Path) -> Result<bool> {
 /// what the directory says, so on a full disk both can wait.
 pub fn write_superblocks(disk: &Disk, dir: &Path) {
     let write = || -> Result<()> {
-        // A volume's markers are read with its directory's, which is the last of these.
-        let all = Volumes::of(dir)?.superblocks()?;
-        all.iter().try_for_each(|it| it.save_in(disk, &it.place.within(dir)))?;
+        let all = save_superblocks(disk, dir)?;
         if has_markers(dir)? {
             // Without them, those releases would take any volume for their own.
             ChainLog::bar_earlier_releases(disk, &dir.join(CHAIN))?;

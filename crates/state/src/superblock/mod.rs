@@ -7,6 +7,7 @@ pub(crate) mod markers;
 
 use crate::inventory::BlockSet;
 use crate::record;
+use crate::version::ClusterVersion;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use parking_lot::Mutex;
@@ -15,12 +16,14 @@ use std::io::ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 
 const MAGIC: &[u8; 8] = b"FKWDSUPR";
-const FORMAT: u32 = 1;
+/// Stands for the first version in a slot's head. Any later one is there as it is.
+const FIRST_FORMAT: u32 = 1;
 /// Each slot has the record so many times, so that flipped bits in both still need no operator.
 const COPIES: usize = 8;
 pub(crate) const SLOTS: [&str; 2] = ["superblock-0", "superblock-1"];
+pub(crate) const PLACES: [Place; 4] = [Place::Data, Place::Base, Place::Layers, Place::History];
 /// Held from reading a superblock to saving it, wherever another thread may do the same.
-static UPDATING: Mutex<()> = Mutex::new(());
+pub(crate) static UPDATING: Mutex<()> = Mutex::new(());
 
 /// The directories that may each be a volume of their own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,18 +86,24 @@ pub enum History {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {
+    /// Programs that do not know it must leave the volume alone. It comes before the rest, which a
+    /// later version may change.
+    #[serde(skip)]
+    pub version: ClusterVersion,
     pub place: Place,
     /// Random. `base/` and `layers/` have their directory's. A history has its own, which is 0 if
     /// the log may not have seen it begin.
     pub disk: u64,
     pub server: Option<Server>,
 
-    /// Of a data directory, as are the next four: whether `base/` and `layers/` have got theirs.
+    /// Of a data directory, as are the next five: whether `base/` and `layers/` have got theirs.
     pub has_volumes: bool,
     pub history: History,
     /// The blocks that an archive has passed over by replacing its store. It has no end while a
     /// replacement is under way.
     pub skipped: BlockSet,
+    /// Those of them that no store here has had a layer for. It has no end at the same times.
+    pub unseen: BlockSet,
     /// A voter has started here without a store, so its first disk may be elsewhere.
     pub began_empty: bool,
     /// A majority of the voters contradicts its chain.
@@ -137,6 +146,21 @@ impl Superblock {
         Ok(Self::of(dir, Place::Data)?.unwrap_or_default())
     }
 
+    /// The version that `volume` is barred at, whoever's it is. It fails only for one that this
+    /// program does not know.
+    pub(crate) fn version_in(volume: &Path) -> Result<ClusterVersion> {
+        match Self::in_slots(volume) {
+            Err(error) if error.code == Code::PermissionDenied => Err(error),
+            found => Ok(found.ok().flatten().unwrap_or_default().version),
+        }
+    }
+
+    /// A new one for `place` in `dir`. It bars the programs that the last one or the directory's does.
+    pub(crate) fn next_in(dir: &Path, place: Place) -> Result<Self> {
+        let version = Self::version_in(dir)?.max(Self::version_in(&place.within(dir))?);
+        Ok(Self::new(place).at_least(version))
+    }
+
     fn in_slots(volume: &Path) -> Result<Option<Self>> {
         let mut damage = None;
         for slot in SLOTS {
@@ -164,19 +188,16 @@ impl Superblock {
             file => file?,
         };
         let mut copies = file.chunks(file.len().div_ceil(COPIES).max(1));
-        match copies.find_map(|copy| record::open_versioned(copy, MAGIC)).ok_or_else(damaged)? {
-            (FORMAT, body) => postcard::from_bytes(body).map(Some).map_err(|_| damaged()),
-            (other, _) => Err(Code::Storage.because(format!(
-                "{} has format {other}, and this build reads {FORMAT}",
-                path.display()
-            ))),
-        }
+        let (format, body) =
+            copies.find_map(|copy| record::open_versioned(copy, MAGIC)).ok_or_else(damaged)?;
+        let version = ClusterVersion(format).max(ClusterVersion::FIRST);
+        version.check_is_known(path.parent().unwrap_or(path).display())?;
+        Ok(Some(Self { version, ..postcard::from_bytes(body).map_err(|_| damaged())? }))
     }
 
     /// Fails if any slot of the data directory or of its volumes is damaged.
     pub fn verify(dir: &Path) -> Result<()> {
-        let places = [Place::Data, Place::Base, Place::Layers, Place::History];
-        let mut slots = places.iter().flat_map(|it| SLOTS.map(|slot| it.within(dir).join(slot)));
+        let mut slots = PLACES.iter().flat_map(|it| SLOTS.map(|slot| it.within(dir).join(slot)));
         slots.try_for_each(|slot| Self::check_slot(&slot).map(drop))
     }
 
@@ -188,7 +209,8 @@ impl Superblock {
     }
 
     fn sealed(&self) -> Vec<u8> {
-        record::sealed_versioned(MAGIC, FORMAT, self).repeat(COPIES)
+        let format = if self.version.is_first() { FIRST_FORMAT } else { self.version.0 };
+        record::sealed_versioned(MAGIC, format, self).repeat(COPIES)
     }
 
     /// Whether the slots of `volume` are there, and none of them is sound.
@@ -213,7 +235,7 @@ impl Superblock {
     }
 
     /// For a store that has been open since it had this one: writes again each slot that is lost.
-    pub fn put_back(&self, disk: &Disk, dir: &Path) -> Result<()> {
+    pub fn put_back(&self, disk: &Disk, dir: &Path, version: ClusterVersion) -> Result<()> {
         let volume = self.place.within(dir);
         let is_sound = |slot: &&str| Self::check_slot(&volume.join(slot)) == Ok(true);
         if SLOTS.iter().all(is_sound) {
@@ -221,7 +243,13 @@ impl Superblock {
         }
         let _alone = UPDATING.lock();
         let newer = if Self::is_lost_in(&volume) { None } else { Self::in_slots(&volume)? };
-        newer.as_ref().unwrap_or(self).save_in(disk, &volume)
+        let found = newer.unwrap_or_else(|| self.clone());
+        // A program that is too old for its cluster has stored nothing of that version.
+        found.at_least(version.min(ClusterVersion::NEWEST)).save_in(disk, &volume)
+    }
+
+    pub(crate) fn at_least(self, version: ClusterVersion) -> Self {
+        Self { version: self.version.max(version), ..self }
     }
 
     pub(crate) fn save_in(&self, disk: &Disk, volume: &Path) -> Result<()> {

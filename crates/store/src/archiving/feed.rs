@@ -51,6 +51,7 @@ impl Inner {
             let chain = self.chain.read();
             (chain.oldest().number, self.forest.layer_set.load_full())
         };
+        let oldest = self.announced_up_to(archived, oldest);
         let base = &self.forest.base;
         let state = DiskState { base, chain: &self.chain, layer_set: &layer_set };
         if archived.last() >= oldest && archived.archive.growing().is_some() {

@@ -1,5 +1,6 @@
 //! A store with an archive: reading it, and keeping it sound.
 
+mod announce;
 mod backfill;
 mod feed;
 mod suspects;
@@ -43,6 +44,7 @@ pub(crate) struct Archived {
     pub(crate) awaits_spans: AtomicBool,
     /// As of the last round of gathering orders.
     pub(crate) unwitnessed: Mutex<BlockSet>,
+    pub(crate) announcing: Mutex<announce::Announcing>,
     saved_suspects: Mutex<Suspects>,
     /// Until those of the last run have been read again, nothing counts as sound.
     pub(crate) has_unread_suspects: AtomicBool,
@@ -64,6 +66,7 @@ impl Archived {
             awaits_spans,
             unwitnessed,
             lost_file: Mutex::default(),
+            announcing: Mutex::default(),
             has_unread_suspects: (suspects != Suspects::default()).into(),
             saved_suspects: suspects.into(),
         })

@@ -116,6 +116,7 @@ impl Inner {
         let inner = self.clone();
         let finish = sched::off_thread(move || {
             let written = new_layer.map(|((header, incoming), steps)| {
+                inner.newest_steps.note(&steps);
                 inner.chain_log.add_order(inner.orders.write(&header, &steps)?);
                 inner.write_layer(&header, incoming)
             });
@@ -295,6 +296,7 @@ impl Inner {
         drop((blocks, chain));
 
         if has_block {
+            self.spare_time.note_block();
             self.publications
                 .note_commit(links.parent.map_or(tip.parent.into(), Parent::from), &tip);
         }

@@ -18,6 +18,7 @@ impl Store {
             if let Some(archived) = &inner.archived {
                 let takes_blocks = inner.failures.pruning.lock().is_none();
                 archived.archive.add_to(&mut inventory, takes_blocks, inner.forest.base.folded());
+                inventory.intake.announced = archived.announcing.lock().asked.clone();
             }
             Ok(if is_in_doubt {
                 Inventory { sound: Stock::default(), ..inventory }

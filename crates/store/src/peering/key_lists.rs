@@ -77,6 +77,6 @@ impl Inner {
         let share = Share::default();
         let (view, _) = self.published_view(base, &Owner::Builder(publisher), &share).await?;
         let lists = sched::off_thread(move || decode(&lists)).await?;
-        Snapshot(view).try_read_as(&share, lists).await.map(drop)
+        Snapshot(view).take_published_keys(&share, lists).await
     }
 }

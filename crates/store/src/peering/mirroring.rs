@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 /// What members are told, and a mirror must ask for.
 #[derive(Serialize, Deserialize)]
-enum News {
+pub(super) enum News {
     Publication(Box<Announcement>),
     Proposal(ProposalId, Parent),
 }
@@ -89,7 +89,8 @@ impl Store {
     pub async fn hear_as_mirror(&self, relay: ServerId, news: Bytes) -> Result<()> {
         match decode(&news)? {
             News::Publication(it) => {
-                self.inner.hear_of(&Announcement { origin: relay, relays: Vec::new(), ..*it }).await
+                let (origin, relays) = (relay, Vec::new());
+                self.inner.hear_of(&Announcement { origin, relays, shares: 0, ..*it }).await
             }
             News::Proposal(id, base) => self.inner.pin_bases(&[(id, base)]).await,
         }

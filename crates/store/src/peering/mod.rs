@@ -1,9 +1,14 @@
 //! A store among others: answering their requests.
 
+#[cfg(test)]
+mod golden;
 mod key_lists;
 mod lending;
 mod mirroring;
 mod relaying;
+mod spare_time;
+
+pub(crate) use spare_time::SpareTime;
 
 use crate::{Inner, Store};
 use bytes::Bytes;
@@ -88,6 +93,10 @@ impl Store {
                 Ok(encode(&()))
             }
             Request::Layer { block, bytes } => inner.lend_layer(block, bytes).await,
+            Request::LayerInSpareTime { block, bytes, periods } => {
+                inner.spare_time.wait(periods).await;
+                inner.lend_layer(block, bytes).await
+            }
             Request::Copy(request) => sched::off_thread(move || inner.lend(request)).await,
             Request::Archive(request) => {
                 sched::off_thread(move || inner.lend_archive(request)).await
@@ -113,7 +122,7 @@ impl Store {
             Request::Check(share, claim) => {
                 let announcement = inner.publications.announcement(share.publication).await?;
                 let view = inner.base_of(&announcement).await?.ok_or_else(behind)?;
-                Ok(encode(&inner.publications.check(&view, share, claim).await?))
+                inner.publications.check(&view, share, claim).await
             }
             Request::Hail => Ok(encode(&())),
         }
@@ -166,6 +175,7 @@ impl Inner {
     /// Relays a peer's publication from now on, and prepares for it if its base is here soon.
     pub(crate) async fn hear_of(self: &Arc<Self>, announcement: &Announcement) -> Result<()> {
         self.publications.hear(&self.forest, announcement)?;
+        self.spare_time.note_announcement();
         // A server that is catching up has no time for the publication, and no use.
         let Some(view) = self.base_of(announcement).await? else { return Ok(()) };
         self.publications.prepare(&view, announcement)

@@ -75,7 +75,7 @@ impl Inner {
     fn start_copying(&self, sealed: &Sealed, publisher: String) -> Option<JoinHandle<usize>> {
         let (link, me) = self.link.get().cloned().zip(self.proposals.server.get())?;
         let mut peers = Some(link.peers.ids()).filter(|peers| !peers.is_empty())?;
-        peers.sort_unstable_by_key(|peer| peer.0.wrapping_sub(me.0));
+        peers.sort_by_cached_key(|&peer| (link.peers.is_unwell(peer), peer.0.wrapping_sub(me.0)));
         let (id, drafting) = (sealed.id(), sealed.drafting());
         let weight = sealed.weight();
         Some(link.runtime.clone().spawn(async move {

@@ -196,10 +196,11 @@ impl Inner {
                 blocks.iter().for_each(|block| layer_set.layers.remove(block))
             });
         }
-        let is_archived = |block| self.archived.is_some() && self.chain.read().is_canonical(block);
+        // Not `is_canonical`, since the chain may have left a folded block to its index by now.
+        let is_dropped = |block| matches!(self.chain.read().if_canonical(block), Ok(Err(_)));
         blocks.iter().try_for_each(|&block| {
             self.layer_files.remove(block)?;
-            if is_archived(block) {
+            if self.archived.is_some() && !is_dropped(block) {
                 return Ok(());
             }
             self.sessions.keep_order(block, || self.orders.read_unmatched(block));
@@ -314,4 +315,44 @@ fn shared_by(pins: &[Arc<Block>], chain: &Chain) -> BlockNumber {
 
 fn unless_closed(is_open: bool) -> Result<()> {
     if is_open { Ok(()) } else { Err(Code::Unavailable.because("the store was closed")) }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{BlockSet, LAYERS, Options, Store};
+    use forkwood_disk::Simulator;
+    use forkwood_trees::{BlockNumber, Genesis};
+    use std::time::Duration;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_archive_keeps_the_orders_of_blocks_that_are_indexed_just_as_they_are_folded() {
+        let dir = tempfile::tempdir().unwrap();
+        let simulator = Simulator::new(dir.path()).unwrap();
+        let disk = simulator.disk();
+        let options = Options { disk, archive: true, archive_every_events: 1, ..<_>::default() };
+        Store::create(dir.path(), &Genesis::default(), 2, &options, &|_| ()).unwrap();
+        let store = Store::open(dir.path(), options).unwrap();
+        let commit = async || store.commit(&mut store.fork(None).unwrap(), vec![]).await.unwrap();
+        let pin = store.snapshot(BlockNumber(0)).unwrap();
+        for _ in 1..=5 {
+            commit().await;
+        }
+        // Or a round that is under way would fold only as far as the archive had got.
+        store.prune().await.unwrap();
+        // The blocks 1 to 4 are folded together, and the removal of the first layer waits.
+        let hang = simulator.hang_under(&dir.path().join(LAYERS).join("1"));
+        drop(pin);
+        let index = async {
+            while store.inner.forest.layer_set.load().folded < BlockNumber(4) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            commit().await;
+            store.inner.index_chain(&|| Ok(())).unwrap();
+            assert!(!store.inner.chain.read().is_canonical(BlockNumber(1)));
+            drop(hang);
+        };
+        tokio::join!(store.prune(), index).0.unwrap();
+        let all = BlockSet::from_iter([BlockNumber(1)..=BlockNumber(6)]);
+        assert_eq!(store.inventory().await.unwrap().sound.orders, all);
+    }
 }

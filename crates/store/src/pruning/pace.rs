@@ -9,7 +9,7 @@ use forkwood_state::base::Base;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Folding is behind while more layers than this are due, besides two batches, and nothing pins
 /// them.
@@ -30,8 +30,8 @@ pub(crate) struct Pace {
     waiters: AtomicUsize,
     folds_owed: AtomicUsize,
     refusal: Mutex<Option<Error>>,
-    /// The layers up to this block were kept for a copy of the state.
-    kept_for_a_copy: Mutex<BlockNumber>,
+    /// The layers up to this block were kept for a copy of the state, and more are until then.
+    kept_for_a_copy: Mutex<(BlockNumber, Option<Instant>)>,
 }
 
 impl Pace {
@@ -52,6 +52,15 @@ impl Pace {
         self.waiters.load(Relaxed) > 0 || self.folds_owed.load(Relaxed) > 0
     }
 
+    /// The last block whose layer is kept for a copy, now that the window begins at `oldest`.
+    fn kept_for_a_copy(&self, oldest: BlockNumber) -> BlockNumber {
+        let (kept, until) = &mut *self.kept_for_a_copy.lock();
+        if until.is_some_and(|until| Instant::now() < until) {
+            *kept = oldest;
+        }
+        *kept
+    }
+
     pub fn note_folded(&self, layers: usize) {
         let _always_ok =
             self.folds_owed.fetch_update(Relaxed, Relaxed, |it| Some(it.saturating_sub(layers)));
@@ -59,11 +68,10 @@ impl Pace {
 }
 
 impl Store {
-    /// The layers that have left the window by now are kept on purpose, so their bytes do not count
-    /// towards [`Store::check_takes_blocks`].
-    pub fn keep_layers_for_a_copy(&self) {
-        let oldest = self.inner.chain.read().oldest().number;
-        *self.inner.pace.kept_for_a_copy.lock() = oldest;
+    /// The layers that have left the window by the end of `span` are kept on purpose, so their bytes
+    /// do not count towards [`Store::check_takes_blocks`].
+    pub fn keep_layers_for_a_copy(&self, span: Duration) {
+        self.inner.pace.kept_for_a_copy.lock().1 = Some(Instant::now() + span);
     }
 
     /// Fails as `storage` while too many layers wait to be folded. Commits that are decided are
@@ -90,7 +98,9 @@ impl Inner {
     }
 
     fn is_folding_behind(&self) -> bool {
-        let due = self.due_layers();
+        let (mut due, announced) = (self.due_layers(), self.last_announced());
+        // The rest wait for a leader, which may be found or elected only once more is applied.
+        due.retain(|layer| layer.number() <= announced);
         let backlog = self.forest.base.backlog(&due);
         let sizes = due.iter().map(|layer| layer.disk_bytes());
         let mut left_bytes = self.forest.options.small_backlog_bytes;
@@ -117,13 +127,13 @@ impl Inner {
     /// fold, even if it answers. On a whole base only the kernel's limit on mappings is a reason.
     fn check_pile(&self) -> Result<()> {
         let (base, oldest) = (&self.forest.base, self.chain.read().oldest().number);
+        let kept = self.pace.kept_for_a_copy(oldest);
         let short_part = self.reader.extent_without_majority(base);
         let pile = self.layers_through(&self.chain.read(), oldest);
         let most = self.forest.options.pin_budget_layers.saturating_mul(2).max(MIN_PILE_LAYERS);
         let passed = match short_part {
             Some(_) if pile.len() > MAX_FOLDS_BEHIND => self.budget_passed_by(&pile),
             None if base.floor().is_some() && pile.len() > 2 * MAX_FOLDS_BEHIND => {
-                let kept = *self.pace.kept_for_a_copy.lock();
                 let [_, (keys, most_keys, _), _] = self.budgets_used_by(&pile[..pile.len() / 2]);
                 let excused = pile.partition_point(|it| keys <= most_keys && it.number() <= kept);
                 let pile = &pile[excused..];

@@ -145,8 +145,9 @@ impl Inner {
     /// Writes each superblock, the `chain` file and each layer again, if it has been deleted or replaced.
     fn put_back_lost_files(&self) -> Result<()> {
         let (dir, superblocks) = &self.superblocks;
+        let options = &self.forest.options;
         for superblock in superblocks {
-            let _no_read_needs_it = superblock.put_back(&self.forest.options.disk, dir);
+            let _no_read_needs_it = superblock.put_back(&options.disk, dir, options.version.get());
         }
         let mut files = u64::from(self.chain_log.put_back()?);
         let layer_set = self.forest.layer_set.load_full();

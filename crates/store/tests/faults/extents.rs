@@ -4,7 +4,10 @@ mod bad_disks;
 mod checkers;
 mod copies;
 mod dead_holder;
+mod flips;
 mod fork_servers;
+mod golden;
+mod healing;
 mod kept_paths;
 mod look_ahead;
 mod lost_files;
@@ -18,6 +21,7 @@ mod reads;
 mod rounds;
 mod slices;
 mod waiting;
+mod wide;
 
 use crate::fleet::Fleet;
 use crate::history::{History, applied, quick_options};

@@ -2,10 +2,13 @@
 
 use crate::history::{History, applied, options, quick_options};
 use crate::net::eventually;
+use crate::past_blocks::archive;
 use forkwood_disk::Simulator;
 use forkwood_store::{Command, NoPeers, Options};
 use forkwood_trees::{Code, Field, Read};
+use std::time::Duration;
 use tempfile::tempdir;
+use tokio::time::timeout;
 
 async fn empty_blocks(count: usize) -> History {
     let mut history = History::new(50, 100, 0, 1, Field::from_noise).await;
@@ -44,6 +47,21 @@ async fn small_blocks_go_on_for_longer_while_folding_is_stuck_and_not_for_ever()
 
     disk.set_full_under(None);
     eventually("all is applied", async || history.step(&store).await == Ok(false)).await;
+    history.check(&store, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_goes_on_applying_while_no_leader_takes_its_announcement() {
+    let (history, dir) = (empty_blocks(300).await, tempdir().unwrap());
+    let options = Options { announces: true, small_backlog_bytes: 0, ..quick_options(dir.path()) };
+    let store = history.create(dir.path(), &archive(options)).unwrap();
+    let all = timeout(Duration::from_secs(60), history.run_to(&store, usize::MAX)).await;
+    assert!(all.is_ok(), "it stands at {}", applied(&store));
+    assert_eq!(store.stats().folded.0, 0);
+
+    let (_, blocks) = store.blocks_to_announce().await.unwrap().unwrap();
+    store.note_announced(&blocks);
+    eventually("all is folded", async || store.stats().folded == store.chain().oldest.number).await;
     history.check(&store, 7).await;
 }
 

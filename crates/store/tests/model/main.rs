@@ -18,6 +18,7 @@ mod equal_roots;
 mod extents;
 mod large_batches;
 mod limits;
+mod lost_proposals;
 mod many_moments;
 mod proposal_rules;
 mod proposals;

@@ -6,13 +6,13 @@ use crate::net::eventually;
 use crate::publishing::{committer, fork_of, reader};
 use crate::seeds;
 use crate::world::{Pair, World};
-use forkwood_store::peers::publication::{Content, Offer, SliceId};
+use forkwood_store::peers::publication::Content;
 use forkwood_store::peers::{Request, decode};
 use forkwood_store::{Command, NoPeers, Options};
 use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId, Write};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 const ORIGIN: ServerId = ServerId(2);
 
@@ -40,20 +40,11 @@ impl Servers {
         }
         let (sent, layers_sent) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicU64::new(0)));
         let (counted, layers) = (sent.clone(), layers_sent.clone());
-        let parts_left = AtomicU32::new(0);
         *fleet.net.tap.lock() = Some(Arc::new(move |server, request, reply| {
             counted.fetch_add(if server == ORIGIN { reply.len() } else { 0 }, Relaxed);
-            let is_whole = match (decode(request), decode(&reply)) {
-                (Ok(Request::Offer(_, Content::Layer)), Ok(Offer::Sliced(_, parts))) => {
-                    parts_left.store(parts, Relaxed);
-                    parts == 0
-                }
-                (Ok(Request::Slice(SliceId { content: Content::Layer, .. })), _) => {
-                    parts_left.fetch_sub(1, Relaxed) == 1
-                }
-                _ => false,
-            };
-            layers.fetch_add(is_whole.into(), Relaxed);
+            // The other server has checked the only share, and so needs nothing else.
+            let is_frame = matches!(decode(request), Ok(Request::Offer(_, Content::Frame)));
+            layers.fetch_add(is_frame.into(), Relaxed);
             reply
         }));
         let builder = fork_of(&worlds[0], committer("builder"));
@@ -88,8 +79,11 @@ impl Servers {
     async fn commit(mut self) {
         let whole = self.builder.fork.propose(AttemptId(1), vec![]).await.unwrap();
         let mut restored = whole.clone();
-        let id = self.worlds[0].store().abridge(&mut restored).unwrap();
-        let restore = async || self.worlds[1].store().restore_steps(&mut restored, id).is_some();
+        let mut id = None;
+        let restore = async || {
+            id = id.or_else(|| self.worlds[0].store().abridge(&mut restored));
+            id.and_then(|id| self.worlds[1].store().restore_steps(&mut restored, id)).is_some()
+        };
         eventually("the steps have arrived", restore).await;
         assert!(restored == whole);
         let commit = Command::Commit(whole);
@@ -150,6 +144,8 @@ async fn a_fork_can_be_published_faster_than_it_is_run() {
         servers.builder.run(&ops).await;
         servers.ops.extend((0..40).map(sub_block));
         servers.validate().await;
+        // Or the commit would name the 40th, which a server that hears it before the 39th lets go.
+        servers.run(sub_block(40)).await;
         servers.publish().await;
         servers.commit().await;
     }

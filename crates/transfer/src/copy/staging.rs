@@ -75,17 +75,25 @@ impl<'a> Staging<'a> {
 
     /// Makes empty directories for a new copy.
     pub fn start_afresh(&self) -> Result<()> {
+        self.start_keeping(None)
+    }
+
+    /// The same, but for the layers after a block, if it is given.
+    pub fn start_keeping(&self, layers_after: Option<BlockNumber>) -> Result<()> {
         Volumes::of(self.dir)?.tie(self.disk)?;
         self.disk.create_dir(&self.dir.join(INCOMING))?;
         self.disk.remove_all(&self.progress_path())?;
         self.disk.remove_all(&self.dir.join(INCOMING).join(ORDERS))?;
         // This syncs the directory, so no crash leaves the old progress without its files.
         self.remove_chain(&self.new)?;
-        for dir in [&self.new.base, &self.new.layers] {
-            self.disk.remove_all(dir)?;
-            self.disk.create_dir(dir)?;
+        self.disk.remove_all(&self.new.base)?;
+        self.disk.create_dir(&self.new.base)?;
+        if layers_after.is_none() {
+            self.disk.remove_all(&self.new.layers)?;
         }
-        Ok(())
+        self.disk.create_dir(&self.new.layers)?;
+        let layers = LayerFiles::at(self.disk, &self.new.layers);
+        layers_after.map_or(Ok(()), |after| layers.retain(|block| block > after))
     }
 
     /// Removes a copy, finished or not. The directory that marks it goes last.

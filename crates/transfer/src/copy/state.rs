@@ -1,39 +1,32 @@
 //! Copying a whole store: its base, then the layers and the chain, and then checking it.
 
+mod checking;
+mod fetching;
+
 use super::staging::{Staging, read_progress, save_progress};
 use super::succession::{self, Prove};
 use super::window::Borrower;
-use super::{CHUNK_BYTES, PartCopy, PartProgress, Shortfall, Workers};
+use super::{PartProgress, Shortfall};
 use crate::donors::Donors;
-use crate::peers::copy::{CopyRequest, DonorKind, LentFile, Rest, SessionId, Start};
+use crate::peers::copy::{CopyRequest, DonorKind, SessionId, Start};
 use crate::peers::{Link, Peers, with_link};
-use crate::repair::check_repairing;
 use forkwood_state::archive::Archive;
 use forkwood_state::base::kept::KeptPart;
 use forkwood_state::base::manifest::{self, Manifest};
-use forkwood_state::base::{Cut, Floor, PartId};
+use forkwood_state::base::{Cut, PartId};
 use forkwood_state::chain::ChainSummary;
-use forkwood_state::chain_log::ChainLog;
 use forkwood_state::directory::{Paths, Volumes};
-use forkwood_state::disk_state::DiskState;
-use forkwood_state::layer::files::LayerFiles;
-use forkwood_state::layer::set::LayerSet;
 use forkwood_state::offline::OfflineStore;
 use forkwood_state::options::Options;
-use forkwood_state::piece::Proved;
 use forkwood_state::record::read_sealed;
 use forkwood_trees::{BlockNumber, Code, Genesis, Header, Result, ServerId, TreeId, TreeState};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// The chain file is written in stretches of this size.
-const CHAIN_STRETCH_BYTES: usize = 16 * CHUNK_BYTES;
 /// How often, and how long, the donor is given time to reach the blocks that pieces were of.
 const CATCH_UP_TRIES: u32 = 25;
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(200);
@@ -55,6 +48,13 @@ struct Progress {
     /// The layers after this block stay, since some leaves are no newer.
     #[serde(skip)]
     oldest_share: Option<BlockNumber>,
+}
+
+impl Progress {
+    /// Whether it is a member's copy of a spread state, which is little more than its layers.
+    fn is_all_layers(&self, purpose: Purpose) -> bool {
+        matches!(purpose, Purpose::Join) && self.parts[0].manifest.cut == Cut::TopOnly
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -202,7 +202,7 @@ fn copy(
         needs_orders: !purpose.is_join() || options.archive || Archive::exists(dir)?,
         must_keep_old_store: matches!(purpose, Purpose::Proved(_)),
         staging,
-        borrower: Borrower { link, donor, session, fetched },
+        borrower: Borrower { link, donor, session, fetched, piece_bytes: <_>::default() },
         donors: Donors::new(link, Some(donor), fetched),
     };
     copy.run(saved, purpose)
@@ -234,14 +234,23 @@ impl StateCopy<'_> {
             let lacks_leaves = saved.parts.len() <= parts.max(1).into();
             self.takes_only_top(lacks_leaves) == lacks_leaves
         };
-        let progress = match saved.filter(fits) {
+        let saved = saved.filter(fits);
+        let is_sound = |saved: &Progress| saved.is_all_layers(purpose) && !saved.has_failed;
+        let mut keeps_layers = saved.as_ref().is_some_and(is_sound);
+        let mut fetched = match saved {
             Some(saved) if is_lent => self.fetch(saved, purpose)?,
-            Some(saved) if saved.has_window && purpose.is_join() && !self.is_overtaken() => saved,
-            // The next try draws another id, and a donor has room for only a few sessions.
-            _ => {
-                let begun = self.start(purpose).inspect_err(|_| self.borrower.end_session())?;
-                self.fetch(begun, purpose)?
+            Some(saved) if saved.has_window && purpose.is_join() && !self.is_overtaken() => {
+                Some(saved)
             }
+            _ => None,
+        };
+        let progress = loop {
+            if let Some(progress) = fetched {
+                break progress;
+            }
+            let begun = self.start(purpose, std::mem::replace(&mut keeps_layers, true));
+            // The next try draws another id, and a donor has room for only a few sessions.
+            fetched = self.fetch(begun.inspect_err(|_| self.borrower.end_session())?, purpose)?;
         };
         let (layers, summary) = self.check_and_fold(progress)?;
         self.borrower.end_session();
@@ -302,7 +311,7 @@ impl StateCopy<'_> {
         }
     }
 
-    fn start(&self, purpose: Purpose) -> Result<Progress> {
+    fn start(&self, purpose: Purpose, keeps_layers: bool) -> Result<Progress> {
         let session = self.borrower.session;
         let Start { genesis, folded, parts: donors_parts, donor } =
             self.borrower.ask(CopyRequest::Start(session))?;
@@ -313,7 +322,8 @@ impl StateCopy<'_> {
             _ if self.may_lack_leaves => (Cut::TopOnly, Vec::new()),
             _ => all_of(donors_parts),
         };
-        self.staging.start_afresh()?;
+        let keeps_layers = keeps_layers && cut == Cut::TopOnly;
+        self.staging.start_keeping(keeps_layers.then_some(folded.number))?;
         let ids = [PartId::TOP].into_iter().chain(held);
         let progress = Progress {
             session,
@@ -367,129 +377,6 @@ impl StateCopy<'_> {
         Ok((cut, own.iter().filter(is_too_old).map(|part| part.id).collect()))
     }
 
-    fn fetch(&self, progress: Progress, purpose: Purpose) -> Result<Progress> {
-        let files = LayerFiles::at(&self.options.disk, &self.staging.new.layers);
-        let folded = progress.parts[0].manifest.folding.folded;
-        let layer_set = RefCell::new(LayerSet { folded, layers: files.open_all()? });
-        let progress = RefCell::new(progress);
-        // This is what keeps the donor's session small, and a later call able to resume.
-        let keep_up = || {
-            let after = progress.borrow().layers_through;
-            let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
-            for lent in self.borrower.folded_layers(after)?.ok_or_else(gone)? {
-                self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
-                progress.borrow_mut().layers_through = lent.0;
-            }
-            self.save(&progress.borrow())
-        };
-        let mut started = self.fetch_parts(&progress, purpose, &keep_up)?;
-        while let Purpose::Chain(shares) = purpose {
-            if let Some(blocks) = shares(folded) {
-                progress.borrow_mut().oldest_share = Some(*blocks.start());
-                started = started.max(*blocks.end());
-                break;
-            }
-            std::thread::sleep(CATCH_UP_PAUSE);
-            keep_up()?;
-        }
-        let rest = self.borrow_rest(started)?;
-        let is_here = |block| layer_set.borrow().layers.contains_key(block);
-        let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
-        // A layer's links add up to half of its body.
-        self.make_room(rest.chain_bytes + lacking.map(|(_, bytes)| bytes * 3 / 2).sum::<u64>())?;
-        keep_up()?;
-        let orders = self.staging.orders();
-        for (count, &lent) in rest.layers.iter().enumerate() {
-            self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
-            match self.borrower.add_order(&orders, lent.0) {
-                Err(error) if self.needs_orders => return Err(error),
-                _or_else_fetched_when_wanted => {}
-            }
-            if count % 16 == 15 {
-                keep_up()?;
-            }
-        }
-        progress.borrow_mut().has_window = false;
-        self.save(&progress.borrow())?;
-        self.fetch_chain(rest.chain_bytes)?;
-        progress.borrow_mut().has_window = true;
-        self.save(&progress.borrow())?;
-        Ok(progress.into_inner())
-    }
-
-    /// Returns the newest block that any piece is of.
-    fn fetch_parts(
-        &self,
-        progress: &RefCell<Progress>,
-        purpose: Purpose,
-        save: &dyn Fn() -> Result<()>,
-    ) -> Result<BlockNumber> {
-        let disk = &self.options.disk;
-        let genesis = progress.borrow().genesis.clone();
-        // There is no chain here yet, so the roots are compared with it at the end.
-        let roots = Mutex::new(progress.borrow().roots.clone());
-        let may_donor_stay = purpose.is_join() || matches!(purpose, Purpose::Restore);
-        let is_usable = |proved: &Proved| {
-            let key = (proved.block, proved.piece.tree);
-            // After an override another peer may have lost blocks, and the donor get no further
-            // until this server has joined. A restore's donor never does.
-            let is_known = !may_donor_stay || roots.lock().contains_key(&key);
-            (is_known || self.borrower.has_passed(proved.block) == Ok(true))
-                && *roots.lock().entry(key).or_insert(proved.state) == proved.state
-        };
-        let copy = PartCopy {
-            disk,
-            genesis: &genesis,
-            donors: &self.donors,
-            workers: &Workers::at_full_speed()?,
-            is_usable: &is_usable,
-            give_up_old: &|| self.give_up_old_store(),
-        };
-        let dirs = |part: &PartProgress| {
-            [&self.staging.new, &self.staging.old]
-                .map(|at| at.base.join(part.manifest.part.to_string()))
-        };
-        let mut parts = progress.borrow().parts.clone();
-        for (at, part) in parts.iter_mut().enumerate().filter(|(_, part)| !part.is_complete()) {
-            let [dir, old_dir] = dirs(part);
-            copy.run((&dir, &old_dir), part, &|part| {
-                progress.borrow_mut().parts[at] = part.clone();
-                progress.borrow_mut().roots = roots.lock().clone();
-                save()
-            })?;
-        }
-        let started =
-            parts.iter().map(|part| part.manifest.folding.started).max().unwrap_or_default();
-        for part in &mut parts {
-            let [dir, _] = dirs(part);
-            part.manifest.folding.started = started;
-            // An earlier call may have folded the part since it wrote the manifest.
-            if !dir.join(manifest::FILE_NAME).try_exists()? {
-                PartCopy::finish(disk, &dir, &part.manifest)?;
-            }
-        }
-        Ok(started)
-    }
-
-    /// Borrows the chain and the layers once the donor has passed `started`.
-    fn borrow_rest(&self, started: BlockNumber) -> Result<Rest> {
-        if !self.donor_passes(started)? {
-            return Err(Code::Unavailable.because("the donor is behind an earlier one"));
-        }
-        self.borrower.ask(CopyRequest::Rest(self.borrower.session))
-    }
-
-    fn fetch_chain(&self, bytes: u64) -> Result<()> {
-        let (disk, path) = (&self.options.disk, &self.staging.new.chain);
-        self.staging.remove_chain(&self.staging.new)?;
-        let file = disk.create(path)?;
-        for start in (0..bytes).step_by(CHAIN_STRETCH_BYTES) {
-            let stretch = start..bytes.min(start + CHAIN_STRETCH_BYTES as u64);
-            file.write_at(&self.borrower.read(LentFile::Chain, stretch)?, start)?;
-        }
-        ChainLog::adopt(disk, path)
-    }
-
     /// Frees `bytes` if the disk lacks them. Every part of the copy is checked by now, so an old
     /// one in its place may go.
     fn make_room(&self, bytes: u64) -> Result<()> {
@@ -499,82 +386,6 @@ impl StateCopy<'_> {
             disk.list(&new.base)?
                 .iter()
                 .try_for_each(|name| disk.remove_all(&old.base.join(name)))?;
-        }
-        Ok(())
-    }
-
-    /// Returns the layers that the copy keeps, and its chain.
-    fn check_and_fold(&self, mut progress: Progress) -> Result<(Vec<BlockNumber>, ChainSummary)> {
-        let store = match self.check(&progress) {
-            Ok(store) => store,
-            Err(error) => {
-                self.borrower.link.check_open()?;
-                self.borrower.link.suspect_layers_of(self.borrower.donor);
-                // The next donor's chain may be sound. If that does not help, nothing here is kept.
-                if std::mem::replace(&mut progress.has_failed, true) {
-                    self.staging.start_afresh()?;
-                } else {
-                    progress.has_window = false;
-                    self.save(&progress)?;
-                }
-                return Err(error);
-            }
-        };
-        let oldest = store.chain.read().oldest().number;
-        let mut layers: Vec<_> = store.layer_set.layers.values().cloned().collect();
-        layers.sort_by_key(|layer| layer.number());
-        // No further than the donor: on a spread base, holders may still need the later layers.
-        let through = |last| {
-            let is_due = |block| block <= last && store.chain.read().is_canonical(block);
-            Vec::from_iter(layers.iter().filter(|layer| is_due(layer.number())).cloned())
-        };
-        let due = through(progress.layers_through.min(progress.oldest_share.unwrap_or(oldest)));
-        while due.last().is_some_and(|last| store.base.folded() < last.number()) {
-            self.borrower.link.check_open()?;
-            store.base.fold(&due)?;
-        }
-        if store.base.is_a_share() {
-            // The parts that it keeps may be folded further than the donor's. This writes no record.
-            store.base.set_floor(Some(Floor::default()));
-            store.base.fold(&through(oldest))?;
-        }
-        // An index takes about an eighth of the records' bytes, and as much again to sort.
-        self.make_room(store.base.disk_bytes() / 4)?;
-        for tree in store.base.unindexed_trees() {
-            self.borrower.link.check_open()?;
-            store.base.rebuild_keys(store.base.layout(tree)?, &store.layer_set.layers)?;
-        }
-        self.disown_nameless_parts(&store)?;
-        let kept = layers.iter().map(|layer| layer.number());
-        let summary = store.chain.read().summary();
-        Ok((kept.filter(|&block| block > store.base.folded()).collect(), summary))
-    }
-
-    /// A layer that fails costs one repair, not another copy.
-    fn check(&self, progress: &Progress) -> Result<OfflineStore> {
-        let link = self.borrower.link;
-        let store = OfflineStore::open_at(&self.options.disk, &self.staging.new)?;
-        store.verify_chain()?;
-        for (&(block, tree), &state) in &progress.roots {
-            let header = store.chain.read().if_canonical(block)?;
-            if !header.is_ok_and(|header| header.trees[tree.at()] == state) {
-                return Err(Code::Corrupt.because(format!("the donors differ on block {block}")));
-            }
-        }
-        let check = |state: DiskState| state.verify_window(&|| link.check_open());
-        check_repairing(&store, (link, &self.donors), check).map(|()| store)
-    }
-
-    /// A holder's parts stay where they are, and each is compared with the chain before it is read.
-    /// One that does not say whose it is loses its manifest, so that it is fetched again.
-    fn disown_nameless_parts(&self, store: &OfflineStore) -> Result<()> {
-        let disk = &self.options.disk;
-        for id in store.base.cut().ids().filter(|&id| store.base.part(id).is_err()) {
-            let path = self.staging.old.base.join(id.to_string()).join(manifest::FILE_NAME);
-            let old = Manifest::decode(&read_sealed(disk, &path)?, id);
-            if old.is_ok_and(|old| old.state.is_none()) {
-                disk.remove(&path)?;
-            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //! here.
 
 use super::CHUNK_BYTES;
+use crate::gather::{self, Gathering};
 use crate::peers::copy::{CopyRequest, LentFile, Listing, SessionId};
 use crate::peers::{Link, Request};
 use crate::repair::pull_layer;
@@ -14,6 +15,8 @@ use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use std::ops::Range;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
 
@@ -24,6 +27,8 @@ pub(super) struct Borrower<'a> {
     pub session: SessionId,
     /// Told the bytes of each reply.
     pub fetched: &'a (dyn Fn(u64) + Sync),
+    /// Set if large layers come from several peers, in their spare time.
+    pub piece_bytes: OnceLock<u64>,
 }
 
 impl Borrower<'_> {
@@ -39,6 +44,40 @@ impl Borrower<'_> {
     /// Whether a piece as of `block` can lie under the donor's window.
     pub fn has_passed(&self, block: BlockNumber) -> Result<bool> {
         self.ask(CopyRequest::HasPassed(block))
+    }
+
+    /// From now on it takes large layers as a server that catches up does.
+    pub fn spare_the_donor(&self) -> Result<()> {
+        let mut round_trip = Duration::MAX;
+        for _ in 0..3 {
+            let began = Instant::now();
+            self.has_passed(BlockNumber(0))?;
+            round_trip = round_trip.min(began.elapsed());
+        }
+        self.piece_bytes.get_or_init(|| gather::piece_bytes(round_trip));
+        Ok(())
+    }
+
+    /// `None` if only the session has it, or it is not worth gathering.
+    fn gather(&self, block: BlockNumber, body_bytes: u64) -> Option<Layer> {
+        let &piece_bytes = self.piece_bytes.get().filter(|_| body_bytes > CHUNK_BYTES as u64)?;
+        let (link, mut well) = (self.link.clone(), self.link.peers.ids());
+        well.retain(|&peer| !link.peers.is_unwell(peer));
+        let donors = gather::some_donors(well);
+        let gathering = Gathering { block, body_bytes, piece_bytes, donors, gives_way: true };
+        let ask = move |donor, request| link.ask_raw(donor, &request);
+        let body = self.link.wait(gathering.run(&[], ask)).ok()?;
+        (self.fetched)(body_bytes);
+        Layer::parse_checked(body).ok()
+    }
+
+    fn read_layer(&self, block: BlockNumber, bytes: u64) -> Result<Layer> {
+        let body = self.read(LentFile::LayerBody(block), 0..bytes)?;
+        Layer::parse_checked(body.into()).or_else(|error| {
+            self.link.suspect_layers_of(self.donor);
+            let mut others = self.link.peers.ids().into_iter().filter(|&peer| peer != self.donor);
+            others.find_map(|peer| pull_layer(self.link, peer, block).ok()).ok_or(error)
+        })
     }
 
     /// Reads a range of a lent file.
@@ -68,12 +107,7 @@ impl Borrower<'_> {
         if block <= layer_set.folded || layer_set.layers.contains_key(&block) {
             return Ok(());
         }
-        let body = self.read(LentFile::LayerBody(block), 0..bytes)?;
-        let body = Layer::parse_checked(body.into()).or_else(|error| {
-            self.link.suspect_layers_of(self.donor);
-            let mut others = self.link.peers.ids().into_iter().filter(|&peer| peer != self.donor);
-            others.find_map(|peer| pull_layer(self.link, peer, block).ok()).ok_or(error)
-        })?;
+        let body = self.gather(block, bytes).map_or_else(|| self.read_layer(block, bytes), Ok)?;
         if body.parent() == layer_set.folded || layer_set.layers.contains_key(&body.parent()) {
             let layer = files.write_durably(block, &body.linked_into(layer_set)?)?;
             layer_set.layers.insert(block, layer);

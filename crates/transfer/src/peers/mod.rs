@@ -6,7 +6,7 @@ pub mod publication;
 mod request;
 
 pub use link::{Link, with_link};
-pub use request::{Request, SliceRequest, decode, encode, layer_request};
+pub use request::{Request, SliceRequest, decode, encode};
 
 use bytes::Bytes;
 use forkwood_trees::{Code, Denials, ProposalId, Result, ServerId};

@@ -1,7 +1,7 @@
 //! The messages that announce a published block, and that fetch its content.
 
 use bytes::Bytes;
-use forkwood_trees::{Parent, ServerId, TreeDigest, TreeId, TreeState};
+use forkwood_trees::{Parent, ServerId, TreeDigest, TreeState};
 use serde::{Deserialize, Serialize};
 
 /// All that a server needs to know to fetch a publication.
@@ -24,6 +24,8 @@ pub struct Announcement {
     pub digests: Vec<TreeDigest>,
     /// The servers that pass its bytes on.
     pub relays: Vec<ServerId>,
+    /// How many shares the relays check. With none, each server has to hash the block.
+    pub shares: u32,
 }
 
 /// By tree, the fingerprints of a sample of the block's keys. Only an indexed tree has any.
@@ -37,29 +39,32 @@ pub enum Content {
     Steps,
     /// A checksum of all the steps, and then those that come after the earlier publication's.
     NewSteps,
-    /// The base's leaves that the steps change, which is all that running them takes.
+    /// By share, the base's leaves that the steps change, which is all that running them takes, and
+    /// digests of those and of the new ones.
     OldLeaves,
     /// The positions of the groups that the layer has.
     Frame,
-    /// The layer, in parts that each have some groups and the nodes above them.
+    /// By share, the layer's groups and the nodes above them.
     Layer,
-    /// No bytes, once the old leaves and the layer have been proved against the base's roots.
-    Verdict,
-    /// The groups that one tree's steps touch, and their siblings. Whoever sends a part of it has
-    /// hashed that to the base's root.
-    Proof(TreeId),
-    /// All that [`Content::Proof`] has and the earlier publication's had not.
-    NewProof(TreeId),
-    /// [`Content::Proof`] where each relay has checked a part, and so need not fetch it.
-    Shares(TreeId),
+    /// The groups that the steps touch and their siblings, in the block's order.
+    Opening,
+    /// All that [`Content::Opening`] has and the earlier publication's had not.
+    NewOpening,
+}
+
+impl Content {
+    /// Whether it has a slice for each share, which that share's checker makes.
+    pub fn is_in_shares(self) -> bool {
+        matches!(self, Self::OldLeaves | Self::Layer)
+    }
 }
 
 /// The origin's reply once some content is ready. Like each slice, `Whole` ends with a checksum.
 #[derive(Serialize, Deserialize)]
 pub enum Offer {
     Whole(Bytes),
-    /// It has to be fetched as so many slices of this content.
-    Sliced(Content, u32),
+    /// It has to be fetched as so many slices.
+    Sliced(u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

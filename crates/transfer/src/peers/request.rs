@@ -78,11 +78,18 @@ pub enum Request {
     Inventory,
     /// Proposals that have just been published, each with its parent: `()`.
     PinBases(Vec<(ProposalId, Parent)>),
-    /// Whether the receiver's own reading bears out what the sender claims for this share of its
-    /// publication's proof: `bool`. If so, the receiver has the share from now on.
+    /// What the sender claims for this share of its publication: each claim's digests, if the
+    /// receiver's own reading bears all out. The receiver then has the share's slices.
     Check(SliceId, Bytes),
     /// Nothing, from an origin that is still at work: `()`.
     Hail,
+    /// [`Request::Layer`], which a receiver that is at work on a slot holds back, for at most so
+    /// many of the chain's periods.
+    LayerInSpareTime {
+        block: BlockNumber,
+        bytes: Range<u64>,
+        periods: f32,
+    },
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -114,6 +121,7 @@ impl Request {
             Self::Piece { .. }
             | Self::RelayPiece { .. }
             | Self::Layer { .. }
+            | Self::LayerInSpareTime { .. }
             | Self::Copy(_)
             | Self::Archive(_)
             | Self::Offer(..)
@@ -134,12 +142,6 @@ impl Request {
             _ => Duration::from_secs(60),
         }
     }
-}
-
-/// The request for a block's whole layer, which a [`forkwood_state::command::LayerSource`] gives to a peer's
-/// `Store::answer`. The reply is the layer as it is.
-pub fn layer_request(block: BlockNumber) -> Bytes {
-    encode(&Request::Layer { block, bytes: 0..u64::MAX })
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {

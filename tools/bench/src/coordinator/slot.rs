@@ -1,6 +1,6 @@
 //! One slot: its proposal, the votes, the race to commit, and how long each took.
 
-use super::Coordinator;
+use super::{Coordinator, settle::Settled};
 use crate::message::{Entry, Notice, Progress, Proposal, Round};
 use crate::results::SlotTimes;
 use crate::split::{Chains, Split};
@@ -33,8 +33,7 @@ struct RoundState {
     entries: Vec<Entry>,
     committed: Option<(Instant, Duration, BlockNumber)>,
     forkable: Option<Instant>,
-    /// When each live server could fork the block, with its id.
-    forked: Vec<(Instant, u64)>,
+    settled: Settled,
 }
 
 /// Stops the round's clients when dropped, unless the round ran to its end.
@@ -62,9 +61,7 @@ impl Coordinator {
         loop {
             let state = self.run_round(round, due + self.workload.slot_timeout()).await;
             if state.committed.is_some() || due.elapsed() >= self.workload.period() {
-                let rewinds = round.attempt / FIRST_ATTEMPT_AFTER_REWIND;
-                let restarts = rewinds + round.attempt % FIRST_ATTEMPT_AFTER_REWIND;
-                return state.times(&self.workload, due, restarts);
+                return state.times(&self.workload, due, round);
             }
             round.attempt += 1;
         }
@@ -86,41 +83,41 @@ impl Coordinator {
         let proposer = (Role::Builder, round.proposer(&self.workload));
         loop {
             tokio::select! {
-                           Some((at, progress)) = news.recv() => match progress {
-                               Progress::Proposed(proposal) => self.proposed(round, &mut state, at, proposal),
-                               Progress::Voted { validator, roots, split } => {
-            state.splits.push(*split);
-                                   self.voted(round, &mut state, at, validator, &roots);
-                               }
-                               Progress::GaveUp { validator } => _ = state.yet_to_vote.remove(&validator),
-                               Progress::Raced(entry) => {
-                                   if let (Ok(block), None) = (entry.outcome, state.committed) {
-                                       state.committed = Some((at, entry.took, block));
-                                       settling.set(self.settle(block).fuse());
-                                   }
-                                   state.entries.push(entry);
-                               }
-                           },
-                           (forkable, forked) = &mut settling, if !settling.is_terminated() => {
-                               (state.forkable, state.forked) = (Some(forkable), forked);
-                           }
-                           // Once the commit is on its way, only its verdict tells whose block the
-                           // tip is.
-                           Ok(()) = tip.changed(), if state.racers.is_none() => {
-                               let base = state.proposal.as_ref().map(|(_, proposal)| proposal.recipe.base);
-                               if base != Some(*tip.borrow()) {
-                                   return state;
-                               }
-                           }
-                           Ok(()) = membership.changed() => {
-                               if state.committed.is_none() && membership.borrow().lost.contains(&proposer) {
-                                   // The next attempt draws another.
-                                   sleep(RETRY_PAUSE).await;
-                                   return state;
-                               }
-                           }
-                           () = sleep_until(give_up) => break,
-                       }
+                Some((at, progress)) = news.recv() => match progress {
+                    Progress::Proposed(proposal) => self.proposed(round, &mut state, at, proposal),
+                    Progress::Voted { validator, roots, split } => {
+                        state.splits.push(*split);
+                        self.voted(round, &mut state, at, validator, &roots);
+                    }
+                    Progress::GaveUp { validator } => _ = state.yet_to_vote.remove(&validator),
+                    Progress::Raced(entry) => {
+                        if let (Ok(block), None) = (entry.outcome, state.committed) {
+                            state.committed = Some((at, entry.took, block));
+                            settling.set(self.settle(block).fuse());
+                        }
+                        state.entries.push(entry);
+                    }
+                },
+                (forkable, settled) = &mut settling, if !settling.is_terminated() => {
+                    (state.forkable, state.settled) = (Some(forkable), settled);
+                }
+                // Once the commit is on its way, only its verdict tells whose block the
+                // tip is.
+                Ok(()) = tip.changed(), if state.racers.is_none() => {
+                    let base = state.proposal.as_ref().map(|(_, proposal)| proposal.recipe.base);
+                    if base != Some(*tip.borrow()) {
+                        return state;
+                    }
+                }
+                Ok(()) = membership.changed() => {
+                    if state.committed.is_none() && membership.borrow().lost.contains(&proposer) {
+                        // The next attempt draws another.
+                        sleep(RETRY_PAUSE).await;
+                        return state;
+                    }
+                }
+                () = sleep_until(give_up) => break,
+            }
             self.agree_if_due(round, &mut state);
             let raced = state.racers == Some(state.entries.len());
             let is_lost =
@@ -216,7 +213,9 @@ impl Coordinator {
 }
 
 impl RoundState {
-    fn times(&self, workload: &Workload, due: Instant, restarts: u32) -> SlotTimes {
+    fn times(&self, workload: &Workload, due: Instant, round: Round) -> SlotTimes {
+        let rewinds = round.attempt / FIRST_ATTEMPT_AFTER_REWIND;
+        let restarts = rewinds + round.attempt % FIRST_ATTEMPT_AFTER_REWIND;
         let (now, deadline) = (Instant::now(), due + workload.period());
         let validators = workload.validators as usize;
         let most_voted = match (validators * 99).div_ceil(100).checked_sub(1) {
@@ -240,8 +239,10 @@ impl RoundState {
             chains: self.proposal.as_ref().map(|(_, its)| Chains::new(*its.split, &self.splits)),
             steps: most_voted.and_then(|most_voted| self.steps(due, most_voted)),
             votes: Tail::of_durations(self.votes.iter().map(|at| *at - proposed)),
-            forkable: Tail::of_durations(self.forked.iter().map(|(at, _)| *at - committed)),
-            last_to_fork: self.forked.iter().max().map(|(_, server)| *server),
+            forkable: Tail::of_durations(self.settled.forked.iter().map(|(at, _)| *at - committed)),
+            last_to_fork: self.settled.forked.iter().max().map(|(_, server)| *server),
+            excused: self.settled.excused.clone(),
+            proposer: round.proposer(workload),
         }
     }
 

@@ -8,7 +8,7 @@ mod text;
 
 use crate::latencies::{Percentiles, millis};
 use crate::outcome::{Ended, Kind};
-use crate::results::{Results, SlotTimes};
+use crate::results::{Excuse, Results, SlotTimes};
 use crate::split::Chains;
 use crate::steps::Steps;
 use crate::tails::{Finish, Tail, Tails};
@@ -145,6 +145,9 @@ pub struct SlotRow {
     pub tails: Tails,
     /// The last server that could fork the block.
     pub last_to_fork: Option<u64>,
+    /// The servers that the slot did not wait for.
+    pub excused: BTreeMap<u64, Excuse>,
+    pub proposer: u32,
     pub finished: bool,
     pub missed: bool,
     pub late_validators: u32,
@@ -274,12 +277,7 @@ impl Report {
             let count = blocks.len();
             report.notes.push(format!("server {server} was late to fork {count} new blocks"));
         }
-        for (server, blocks) in results.excused {
-            report.notes.push(format!(
-                "server {server} was silent, joining or draining, so {} slots did not wait for it",
-                blocks.len()
-            ));
-        }
+        report.note_excused();
         report.note_departures(client.genesis().seed.map_or(0, |seed| seed.leaves), &run.first_tip);
         report
     }
@@ -301,6 +299,16 @@ impl Report {
         } else {
             None
         }
+    }
+
+    fn note_excused(&mut self) {
+        let mut slots = BTreeMap::<_, u32>::new();
+        for excused in self.per_slot.iter().flat_map(|row| &row.excused) {
+            *slots.entry(excused).or_default() += 1;
+        }
+        self.notes.extend(slots.into_iter().map(|((server, excuse), slots)| {
+            format!("server {server} was {excuse}, so {slots} slots did not wait for it")
+        }));
     }
 
     fn note_departures(&mut self, seeded_leaves: u64, first_tip: &Header) {
@@ -367,6 +375,8 @@ fn rows(readings: &[Reading], results: &Results, finishes: &[Finish]) -> Vec<Slo
             chains: times.chains,
             tails: Tails { builds, votes: times.votes, forkable: times.forkable },
             last_to_fork: times.last_to_fork,
+            excused: times.excused.clone(),
+            proposer: times.proposer,
             finished: times.finished,
             missed: times.missed,
             late_validators: times.late_validators,

@@ -19,13 +19,13 @@ use crate::{Execution, Options, Workload, history::History, recipe::Origin, tall
 use anyhow::{Context, Result};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_trees::{BlockNumber, Code};
-use futures::{Stream, StreamExt, TryStreamExt, future::OptionFuture, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use roles::Turn;
 use shared::Shared;
 use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
@@ -91,7 +91,9 @@ impl Worker {
             };
             let client = connect_with_retries(&config).await?;
             let is_in_a_crowd = role == Role::Validator && workload.validators > CROWD;
-            if is_in_a_crowd || role == Role::HistoryReader {
+            // Its role would have it taken for a builder.
+            let races = role == Role::Validator && workload.racers > 1;
+            if is_in_a_crowd || races || role == Role::HistoryReader {
                 client.expect_no_building();
             }
             // Dials its favourite, which all validators would otherwise do in the same instant.
@@ -219,18 +221,18 @@ impl Worker {
         let racers = watch::Sender::new(None);
         let stop = self.shared.ending.child_token();
         self.rounds.insert(round, OpenRound { since: Instant::now(), racers, stop });
-        let (tip, now) = (self.newest_block(), Instant::now());
-        let wait = self.undecided.wait_of(&self.shared.workload, round, tip, now);
-        self.take_turns(round, Role::Builder, |turn| async move {
-            OptionFuture::from(wait.map(sleep_until)).await;
-            turn.build().await;
+        let mut undecided = std::mem::take(&mut self.undecided);
+        self.take_turns(round, Role::Builder, |turn| {
+            let building = undecided.turn_of(&turn.shared.workload, turn.number, round.slot);
+            async move { turn.build(building.await).await }
         });
+        self.undecided = undecided;
         if round.attempt == 0 {
             self.take_turns(round, Role::Replayer, Turn::replay);
         }
     }
 
-    fn take_turns<F>(&self, round: Round, role: Role, act: impl Fn(Turn) -> F)
+    fn take_turns<F>(&self, round: Round, role: Role, mut act: impl FnMut(Turn) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {

@@ -3,6 +3,7 @@
 use super::ahead;
 use super::echo::Recording;
 use super::execute::{Executed, execute};
+use super::late::Building;
 use super::script::ExecutionOptions;
 use super::shared::Shared;
 use super::verify;
@@ -33,7 +34,7 @@ pub struct Turn {
 }
 
 impl Turn {
-    pub async fn build(mut self) {
+    pub async fn build(mut self, turn: Building) {
         let shared = &self.shared.clone();
         let workload = &shared.workload;
         let proposes = self.round.proposer(workload) == self.number;
@@ -44,6 +45,7 @@ impl Turn {
         let recipe_on = |base| Recipe::new(workload, base, &mut content.clone());
         let building = execute(shared, &self.client, None, recipe_on, options, None, &mut rng);
         let Some(mut built) = measured(shared, Kind::Build, building).await else { return };
+        drop(turn);
         if !proposes {
             let split = built.split(&self.client);
             self.finished(Kind::Build, &mut built, *split).await;

@@ -2,7 +2,7 @@
 
 use super::{echo::Recording, script::ExecutionOptions, shared::Shared};
 use crate::outcome::{Kind, Outcome};
-use crate::transfers::{Block, State, Transfer};
+use crate::transfers::State;
 use crate::{Execution, recipe::Recipe, sample::Sample};
 use forkwood_client::ExecutorView;
 use forkwood_trees::{Answer, Field, Read, Result, TreeId, TreeState};
@@ -18,22 +18,32 @@ pub async fn execute(
     options: ExecutionOptions,
     proposed: Option<&Recording>,
 ) -> Result<Vec<TreeState>> {
-    let block = shared.transfers(recipe);
+    let block = &*shared.transfers(recipe);
     let mut state = Metered::new(shared, view.clone(), options.timed);
     let executed = async {
-        match proposed {
-            _ if !shared.workload.prefetch => {}
-            Some(proposed) => state.request(proposed.load(view).map(Ok)).await?,
-            None => state.dry_run(&block, &block.transfers).await?,
+        let mut rest = &block.transfers[..];
+        if let Some(proposed) = proposed.filter(|_| shared.workload.prefetch) {
+            state.request(proposed.load(view).map(Ok)).await?;
         }
         // A list has only the keys of its builder's transactions, if it has all of those.
-        let mut relies_on_list = shared.workload.prefetch && proposed.is_some();
-        for (at, transfer) in block.transfers.iter().enumerate() {
-            if relies_on_list && view.fetches().misses > 0 {
-                state.dry_run(&block, &block.transfers[at..]).await?;
-                relies_on_list = false;
-            }
+        let needs_no_dry_run =
+            || !shared.workload.prefetch || proposed.is_some() && view.fetches().misses == 0;
+        while needs_no_dry_run()
+            && let Some(transfer) = rest.split_off_first()
+        {
             block.execute_one(&mut state, transfer).await?;
+        }
+        let dry = |view, transfer| async move {
+            block.execute_one(&mut Metered::new(shared, view, false), transfer).await
+        };
+        let mut parts = view.dry_run_in_parts(rest, dry);
+        while !rest.is_empty()
+            && let Some(part) = state.request(parts.next()).await?
+        {
+            rest = &rest[part.len()..];
+            for transfer in part {
+                block.execute_one(&mut state, transfer).await?;
+            }
         }
         block.close(&mut state)?;
         state.is_timed = false;
@@ -69,13 +79,6 @@ struct Metered<'a> {
 impl<'a> Metered<'a> {
     fn new(shared: &'a Shared, view: ExecutorView, is_timed: bool) -> Self {
         Self { shared, view, is_timed, reads: 0, misses: 0 }
-    }
-
-    async fn dry_run(&self, block: &Block, transfers: &[Transfer]) -> Result<()> {
-        let dry = |view, transfer| async move {
-            block.execute_one(&mut Metered::new(self.shared, view, false), transfer).await
-        };
-        self.request(self.view.dry_run(transfers, dry)).await.map(drop)
     }
 
     async fn request<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {

@@ -4,6 +4,7 @@ mod holders;
 mod limits;
 mod members;
 mod mirror;
+mod programs;
 mod servers;
 
 pub use members::Members;
@@ -76,13 +77,13 @@ pub struct Testbed {
     /// Counters that must have left zero on some server by the end.
     pub required_counters: Vec<String>,
     pub(crate) disturbances: Arc<Disturbances>,
-    pub(crate) program: PathBuf,
+    program: PathBuf,
     archives_emptied: AtomicU64,
     reached: Mutex<BTreeMap<String, u64>>,
     /// Those that a fault has set.
     limits: Mutex<BTreeMap<String, String>>,
     dir: PathBuf,
-    admin: ClientConfig,
+    pub admin: ClientConfig,
     _stall_watch: JoinSet<std::io::Result<()>>,
 }
 
@@ -131,6 +132,8 @@ impl Testbed {
             admin.via.insert(address, network.address(Party::Clients, id).to_string());
             cluster.edit_config(id, |config| {
                 (config.dial, config.monitor) = (network.dial_table(id), None);
+                // The load abandons forks, for which each stop would wait in full.
+                config.stop_wait_ms = Some(1000);
                 configure(config);
             })?;
         }

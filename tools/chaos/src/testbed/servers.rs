@@ -1,5 +1,6 @@
 //! A local cluster's processes, with a record of every exit that no fault caused.
 
+use super::programs::Upgrade;
 use crate::ailments::Ailment;
 use crate::disturbances::Disturbances;
 use crate::history::{Call, Recorder};
@@ -31,6 +32,7 @@ pub struct Servers {
     disturbances: Arc<Disturbances>,
     state: Arc<Mutex<State>>,
     brakes: Mutex<JoinSet<Result<()>>>,
+    pub(super) upgrade: Mutex<Option<Upgrade>>,
 }
 
 #[derive(Default)]
@@ -63,21 +65,31 @@ impl Servers {
         recorder: Arc<Recorder>,
         disturbances: Arc<Disturbances>,
     ) -> Self {
-        let (state, brakes) = Default::default();
-        Self { cluster: Arc::new(cluster), recorder, disturbances, state, brakes }
+        let (state, brakes, upgrade) = Default::default();
+        Self { cluster: Arc::new(cluster), recorder, disturbances, state, brakes, upgrade }
     }
 
     /// Starts a server unless it runs, and does not wait for it to serve.
     pub fn start(&self, id: ServerId) -> Result<()> {
         self.notice_exit(id);
         let (mut state, file) = (self.state.lock(), self.ailment_file(id));
-        match state.ailments.contains_key(&id) {
-            true => self.cluster.start_with(id, &["--simulate-disk".as_ref(), file.as_ref()])?,
-            false => self.cluster.start(id)?,
+        let simulated = ["--simulate-disk".as_ref(), file.as_os_str()];
+        let args = if state.ailments.contains_key(&id) { &simulated[..] } else { &[] };
+        let mut upgrade = self.upgrade.lock();
+        let due = upgrade.as_mut().filter(|_| !state.running.contains(&id));
+        match due.and_then(|upgrade| upgrade.draw_for(id)).cloned() {
+            Some(program) => self.cluster.start_as(&program, id, args)?,
+            // One that has ended since it was last looked at must not get the first program.
+            None if state.running.contains(&id) && upgrade.is_some() => {}
+            None => self.cluster.start_with(id, args)?,
         }
         state.running.insert(id);
         state.written_off.remove(&id);
         Ok(())
+    }
+
+    pub(super) fn running(&self) -> BTreeSet<ServerId> {
+        self.state.lock().running.clone()
     }
 
     pub async fn kill(&self, id: ServerId) -> Result<()> {

@@ -5,6 +5,7 @@ use crate::testing::TestChain;
 use forkwood_state::keys::Search;
 use forkwood_state::options::Options;
 use forkwood_trees::{Code, Field, LeafIndex};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::sync::atomic::Ordering::Relaxed;
 
 const TREES: [TreeId; 3] = [TreeId::NOTES, TreeId::NULLIFIERS, TreeId::PUBLIC_DATA];
@@ -89,6 +90,7 @@ async fn run_with(state: &mut State, ops: &[Op], idle_cores: fn() -> usize, keys
             }
         }
         meanwhile.hand_back(state);
+        join_all(state.behind.iter().map(|behind| behind.until_hashed(2))).await;
     }
     let in_round = hashes();
     state.run(ops, &mut answers).await.unwrap();
@@ -211,4 +213,88 @@ async fn a_write_that_one_tree_refuses_leaves_the_hashes_of_another_as_they_were
     let ops = [write(4, 50).into(), Read::Roots.into()];
     let ran = run(&mut state, &ops, || 3).await;
     assert_eq!(ran.answers, run(&mut plain, &ops, || 3).await.answers);
+}
+
+#[tokio::test]
+async fn a_path_waits_for_one_earlier_write_however_many_there_have_been_since_the_last() {
+    let (_chain, block) = block_past_the_base().await;
+    let mut hashes_for_path = Vec::new();
+    for writes in [1, 6] {
+        let mut state = builder(&block, &format!("builder {writes}")).await;
+        let mut plain = fork_of(&block, Owner::Reader(format!("reader {writes}"))).await;
+        let asked = path(TreeId::NULLIFIERS);
+        run(&mut state, std::slice::from_ref(&asked), || 3).await;
+        for number in 4..4 + writes {
+            let ops = [write(number, 50).into()];
+            run_with(&mut state, &ops, || 3, &queries(&write(number, 50))).await;
+            run(&mut plain, &ops, || 3).await;
+        }
+        let ops = [write(20, 50).into(), asked];
+        let ran = run_with(&mut state, &ops, || 3, &queries(&write(20, 50))).await;
+        assert_eq!(ran.answers, run(&mut plain, &ops, || 3).await.answers);
+        hashes_for_path.push(ran.in_round + ran.in_series);
+    }
+    assert!(hashes_for_path[1] < hashes_for_path[0] * 9 / 8, "{hashes_for_path:?}");
+}
+
+#[tokio::test]
+async fn nothing_is_hashed_behind_a_fork_that_asks_for_no_hash_or_on_a_busy_server() {
+    let (_chain, block) = block_past_the_base().await;
+    for has_asked in [false, true] {
+        let mut state = builder(&block, &has_asked.to_string()).await;
+        if has_asked {
+            run(&mut state, &[Read::Roots.into()], || 3).await;
+        }
+        for number in 4..7 {
+            let (ops, keys) = ([write(number, 50).into()], queries(&write(number, 50)));
+            let ran = run_with(&mut state, &ops, if has_asked { || 0 } else { || 3 }, &keys).await;
+            assert_eq!(ran.in_round + ran.in_series, 0);
+        }
+    }
+}
+
+/// Nothing here waits for the hashing behind the fork, so that meets it at any step.
+#[tokio::test]
+async fn what_is_hashed_behind_a_fork_changes_no_answer_across_reverts() {
+    let (_chain, block) = block_past_the_base().await;
+    for seed in 0..6 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut state = builder(&block, &format!("builder {seed}")).await;
+        let mut plain = fork_of(&block, Owner::Reader(format!("reader {seed}"))).await;
+        let (mut requests, mut answers) = (Vec::new(), Vec::new());
+        for number in 4..80 {
+            let items = random.random_range(20..60);
+            let keys = queries(&write(number, items));
+            let mut ops = vec![Op::from(write(number, items))];
+            match random.random_range(0..12) {
+                0 | 1 => ops.insert(0, Op::Checkpoint),
+                2 => ops = vec![Op::Revert],
+                3 => ops.push(Op::Revert),
+                4 => ops.push(Read::Roots.into()),
+                5 | 6 => ops.push(path(TREES[random.random_range(1..3)])),
+                _ => {}
+            }
+            let mut meanwhile = Meanwhile::of(&mut state, &ops, || 3);
+            if let Some(meanwhile) = &mut meanwhile {
+                let arrivals = Arrivals::default();
+                let round = async {
+                    for reply in keys.chunks(30) {
+                        tokio::task::yield_now().await;
+                        reply.iter().for_each(|query| arrivals.note(query));
+                    }
+                };
+                meanwhile.during(round, &arrivals).await;
+                meanwhile.hand_back(&mut state);
+            }
+            let mut own = Vec::new();
+            state.run(&ops, &mut own).await.unwrap();
+            drop(meanwhile);
+            requests.push(ops);
+            answers.push(own);
+        }
+        for (ops, answers) in requests.iter().zip(answers) {
+            assert_eq!(answers, run(&mut plain, ops, || 3).await.answers, "{seed}");
+        }
+        assert_eq!(state.prove().await.unwrap().0, plain.view.roots().await.unwrap(), "{seed}");
+    }
 }

@@ -1,7 +1,7 @@
 //! A copy of the whole state, by one writer.
 
 use super::history::{self, Choice};
-use super::servers::{Donors, check_is_of_this_release};
+use super::servers::{Donors, check_version, note_version};
 use crate::{left_out::tell_left_out, output, recorded, signals};
 use anyhow::{Context, Result, ensure};
 use forkwood_access::progress;
@@ -10,6 +10,7 @@ use forkwood_client::{Client, ServerStatus};
 use forkwood_store::peers::Peers;
 use forkwood_store::{
     BlockSet, Options, Stock, Store, Work, back_up_state, copy_archive, is_being_copied,
+    raise_version,
 };
 use forkwood_trees::{BlockNumber, ServerId};
 use indicatif::ProgressBar;
@@ -21,7 +22,7 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
     let name = to.display();
     let lenders = choice.donors(client).await?;
     let (status, donor) = (&lenders[0], lenders[0].id);
-    check_is_of_this_release(&status.version)?;
+    let version = check_version(status)?;
     let archived = history::archived(client).await?;
     let mut left_out = choice.check_blocks(&archived, &lenders)?;
     let history = Vec::from_iter(lenders.iter().flat_map(history_of));
@@ -42,6 +43,7 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
         claim.inspect()?.check_is_empty()?;
         claim.begin(Work::Backup, source)?;
     }
+    raise_version(&options.disk, to, version)?;
     let bar = progress::bytes("Copying", status.disk_bytes);
     let donors = Donors::all(client);
     let incomplete =
@@ -52,6 +54,7 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
         let counter = bar.clone();
         let fetched = move |bytes| counter.inc(bytes);
         let copied = back_up_state(to, &options, donors, ServerId(donor), fetched).await;
+        note_version(client, ServerId(donor), &options, to).await?;
         let copied = copied.with_context(|| match is_being_copied(to) {
             true => incomplete(),
             false => format!("cannot copy from server {donor}"),

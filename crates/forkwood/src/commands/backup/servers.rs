@@ -2,13 +2,14 @@
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use forkwood_client::Client;
+use forkwood_client::{Client, ServerStatus};
 use forkwood_replica::backup::BackupRequest;
 use forkwood_store::peers::{Lane, Peers};
+use forkwood_store::{ClusterVersion, Options, raise_version};
 use forkwood_trees::{Code, ServerId};
 use futures::future::{BoxFuture, FutureExt, join_all};
 use serde::de::DeserializeOwned;
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 /// How often a writer tells the voters of itself, and how long it waits for each.
 pub const REPORT_PERIOD: Duration = Duration::from_secs(1);
@@ -75,20 +76,38 @@ pub async fn tell_voters<T: DeserializeOwned>(
     join_all(voters(client).into_iter().map(ask)).await
 }
 
-/// A backup speaks the store's own encoding, which only a patch release is sure to keep.
-pub fn check_is_of_this_release(version: &str) -> Result<()> {
-    let own = env!("CARGO_PKG_VERSION");
+/// A backup speaks the store's own encoding. Returns the cluster's version.
+pub fn check_version(status: &ServerStatus) -> Result<ClusterVersion> {
+    let (version, program) = (ClusterVersion(status.cluster_version), &status.version);
     ensure!(
-        version.split('.').take(2).eq(own.split('.').take(2)),
-        "the server runs {version}, and this is {own}: back it up with `forkwood` {version}"
+        version >= ClusterVersion::OLDEST,
+        "the server runs {program}, and this is {}: back it up with `forkwood` {program}",
+        env!("CARGO_PKG_VERSION")
     );
-    Ok(())
+    Ok(version.check_is_known("the cluster").map(|()| version)?)
+}
+
+/// Comes after each copy from `donor`, however that has ended, since the version may have been
+/// raised meanwhile. It bars the backup in `dir` to the programs that could not read it.
+pub async fn note_version(
+    client: &Client,
+    donor: ServerId,
+    options: &Options,
+    dir: &Path,
+) -> Result<()> {
+    match tokio::time::timeout(3 * REPORT_PERIOD, client.status_of(donor.0)).await {
+        Ok(Ok(status)) => Ok(raise_version(&options.disk, dir, check_version(&status)?)?),
+        // The state's own stamp has the version too.
+        _ => Ok(()),
+    }
 }
 
 #[test]
-fn a_server_of_another_release_is_refused_with_the_program_to_use() {
-    let refusal = check_is_of_this_release("0.2.0").unwrap_err();
-    assert!(refusal.to_string().contains("with `forkwood` 0.2.0"));
-    let (release, _patch) = env!("CARGO_PKG_VERSION").rsplit_once('.').unwrap();
-    check_is_of_this_release(&format!("{release}.99")).unwrap();
+fn a_cluster_of_another_version_is_refused_with_the_program_to_use() {
+    let check = |version: &str, cluster_version| {
+        check_version(&ServerStatus { version: version.into(), cluster_version, ..<_>::default() })
+    };
+    assert!(check("0.2.0", 0).unwrap_err().to_string().contains("with `forkwood` 0.2.0"));
+    assert!(check("9.1.4", 9000).unwrap_err().to_string().contains("needs Forkwood 9.0 or later"));
+    check("9.1.4", ClusterVersion::NEWEST.0).unwrap();
 }

@@ -6,7 +6,7 @@
 
 use super::board::{Board, Heard, say_is_complete};
 use super::history::{self, Choice};
-use super::servers::{Donors, check_is_of_this_release};
+use super::servers::{Donors, check_version, note_version};
 use crate::shares::{Manifest, Place, Written};
 use crate::{left_out::tell_left_out, output, signals};
 use anyhow::{Context, Result, bail};
@@ -16,6 +16,7 @@ use forkwood_replica::backup::{Notice, Stage};
 use forkwood_store::peers::Peers;
 use forkwood_store::{
     BackupShare, BlockSet, Claim, EXTENTS, Holder, Options, Stock, Work, back_up_chain,
+    raise_version,
 };
 use forkwood_trees::{BlockNumber, Code, ExtentLevel, ServerId};
 use std::ops::RangeInclusive;
@@ -120,10 +121,13 @@ impl Writer<'_> {
             })
             .await
         };
+        let lender = donor.1;
         let chain = tokio::select! {
-            chain = back_up_chain(&self.dir, &self.options, donor, blocks) => chain?,
+            chain = back_up_chain(&self.dir, &self.options, donor, blocks) => chain,
             failed = extents => return failed,
         };
+        note_version(self.client, lender, &self.options, &self.dir).await?;
+        let chain = chain?;
         let (archived, copy) = (history::archived(self.client).await?, (&*self.dir, &self.options));
         let left_out = Stock {
             orders: self.choice.copy_witnesses(self.client, copy, &chain, &archived).await?,
@@ -197,7 +201,10 @@ impl Writer<'_> {
         loop {
             let taken = async {
                 let donor = self.donor(tries).await?;
-                anyhow::Ok(Holder::back_up(&dir, &self.options, donor, wanted, &bar).await?)
+                let lender = donor.1;
+                let block = Holder::back_up(&dir, &self.options, donor, wanted, &bar).await;
+                note_version(self.client, lender, &self.options, &self.dir).await?;
+                anyhow::Ok(block?)
             };
             let error = match taken.await {
                 Ok(block) => return Ok(block),
@@ -223,7 +230,7 @@ impl Writer<'_> {
         let Some(donor) = turn.checked_rem(ready.len()).map(|at| &ready[at]) else {
             bail!("no server to copy from is ready; `forkwood status` says why");
         };
-        check_is_of_this_release(&donor.version)?;
+        raise_version(&self.options.disk, &self.dir, check_version(donor)?)?;
         let id = ServerId(donor.id);
         Ok((Arc::new(Donors { client: self.client.clone(), ids: vec![id] }), id))
     }

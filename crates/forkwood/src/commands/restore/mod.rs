@@ -9,7 +9,9 @@ use crate::left_out::WitnessesArg;
 use anyhow::{Context, Result, bail, ensure};
 use donors::Donors;
 use forkwood_replica::KeptExtents;
-use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Stock, Store, Work};
+use forkwood_store::{
+    Claim, Contents, EXTENTS, Holder, Options, Stock, Store, Work, raise_version,
+};
 use forkwood_trees::BlockNumber;
 use report::{End, Extents, Report};
 use source::Source;
@@ -106,6 +108,14 @@ async fn restore(
     allowed: Allowed,
 ) -> Result<Report> {
     target.history_place()?.iter().try_for_each(|place| place.check_may_take_over())?;
+    let versions = sources.iter().map(Source::version).collect::<Result<Vec<_>>>()?;
+    let (version, own) = (versions.into_iter().max(), claim.inspect()?.superblock.version);
+    // Its server would tell the new cluster of a raise that no log has.
+    ensure!(
+        version.is_none_or(|version| own <= version),
+        "it is at version {own}, and --from is from before that was raised; move it aside"
+    );
+    raise_version(&claim.disk, &target.dir, version.unwrap_or_default())?;
     let scratch = claim.scratch()?;
     // Every founder must get the same, so a kept holder counts only if all hosts read it.
     let named = kept.as_ref().filter(|_| is_a_source);

@@ -3,7 +3,7 @@
 use crate::shares;
 use anyhow::{Context, Result};
 use forkwood_access::stopped::{reading, upgraded};
-use forkwood_store::{Claim, Contents, EXTENTS, Holder, Options, Store};
+use forkwood_store::{Claim, ClusterVersion, Contents, EXTENTS, Holder, Options, Store};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use std::sync::Arc;
 pub struct Source {
     pub dir: PathBuf,
     reading: Options,
-    _claim: Arc<Claim>,
+    claim: Arc<Claim>,
 }
 
 impl Source {
@@ -20,6 +20,10 @@ impl Source {
         let dirs = dirs.map(|dir| shares::in_or_itself(dir)).collect::<Result<Vec<_>>>()?.concat();
         let sources = dirs.iter().map(|dir| Self::claim(dir)).collect::<Result<Vec<_>>>()?;
         shares::check_are_all(&dirs).map(|()| sources)
+    }
+
+    pub fn version(&self) -> Result<ClusterVersion> {
+        Ok(self.claim.inspect()?.superblock.version)
     }
 
     pub fn is_a_share(&self) -> bool {
@@ -35,10 +39,10 @@ impl Source {
             }
             found.check_keeps_history().map(|()| claim)
         });
-        let _claim = checked.with_context(|| {
+        let claim = checked.with_context(|| {
             format!("{} holds no complete backup, and no stopped server's data", dir.display())
         })?;
-        Ok(Self { dir: dir.into(), reading, _claim })
+        Ok(Self { dir: dir.into(), reading, claim })
     }
 
     /// One of an earlier release is read from an upgraded `copy`.

@@ -1,5 +1,6 @@
 //! The status for programs.
 
+use super::Versions;
 use forkwood_client::ServerStatus;
 use forkwood_client::proto::{ClusterOverview, ExtentCounts, HolderRole, ServerRow, Spread};
 use serde::Serialize;
@@ -9,6 +10,8 @@ use std::collections::BTreeMap;
 #[derive(Serialize)]
 pub struct Report {
     leader: Option<u64>,
+    #[serde(flatten)]
+    versions: Versions,
     servers: Vec<Row>,
     settings: BTreeMap<String, Value>,
     #[serde(flatten)]
@@ -41,14 +44,16 @@ enum State {
 
 impl Report {
     pub fn of(overview: ClusterOverview) -> Self {
-        let warning = crate::window::warning(&overview);
+        let versions = Versions::of(&overview);
+        let warnings = Vec::from_iter(crate::window::warnings(&overview));
         let ClusterOverview { leader, servers, settings, spread, .. } = overview;
         let typed = |(key, text): (_, String)| (key, text.parse().unwrap_or(Value::String(text)));
         let whole = || Spread { extents: Some(ExtentCounts::default()), ..Spread::default() };
         let mut spread = spread.unwrap_or_else(whole);
-        spread.warnings.extend(warning);
+        spread.warnings.extend(warnings);
         Self {
             leader,
+            versions,
             servers: servers.into_iter().map(Row::of).collect(),
             settings: settings.into_iter().map(typed).collect(),
             spread,

@@ -1,7 +1,10 @@
 //! `forkwood status`.
 
 mod json;
+mod programs;
 mod text;
+
+pub use programs::Versions;
 
 use crate::{arguments::ClusterArg, output};
 use anyhow::Result;

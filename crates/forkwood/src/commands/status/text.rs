@@ -23,12 +23,14 @@ pub fn print(overview: &ClusterOverview, all: bool) -> Result<()> {
         print_spread(spread)?;
     }
     print_held_heads(overview)?;
+    super::programs::describe(overview)
+        .map_or(Ok(()), |it| output::line(format_args!("\n{it}")))?;
     let settings = overview.settings.iter().map(|(key, value)| format!(" {key}={value}"));
     if !overview.settings.is_empty() {
         output::line(format_args!("\nSettings:{}", String::from_iter(settings)))?;
     }
     let of_holders = overview.spread.iter().flat_map(|spread| spread.warnings.clone());
-    let mut warnings = of_holders.chain(window::warning(overview));
+    let mut warnings = of_holders.chain(window::warnings(overview));
     warnings.try_for_each(|warning| output::line(format_args!("Warning: {warning}.")))
 }
 
@@ -127,6 +129,9 @@ fn print_spread(spread: &Spread) -> Result<()> {
             HumanBytes(spread.copy_bytes),
             spread.width
         ))?;
+    }
+    if let Some(days) = spread.days_of_room {
+        output::line(format_args!("Room: {days:.1} days, at the last hour's growth."))?;
     }
     let Floor { fold_to, drop_to, quorum } = spread.floor.unwrap_or_default();
     let needs = match quorum {

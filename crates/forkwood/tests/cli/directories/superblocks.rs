@@ -141,6 +141,46 @@ fn an_empty_disk_does_not_vouch_for_a_history_that_lacks_its_last_second() {
     assert_eq!(error_at(&shell, 1), Value::Null);
 }
 
+/// As above, but the copy is of the data directory too, and so speaks as the disk itself did.
+#[test]
+fn nor_does_a_snapshot_of_both_disks() {
+    let shell = with_an_archive(16);
+    shell.ok(&format!("admin set log_keep_bytes=1 {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 1..=2);
+    eventually("it has the blocks", || archives(&shell, "tip") == 2);
+    stop(&shell);
+    shell.sh("c/node-2", "mkdir old new && cp -a data history-of-* old");
+    shell.ok("cluster up --dir c");
+    shell.commit_blocks(CLUSTER, 3..=12);
+    eventually("it has the blocks", || archives(&shell, "tip") == 12);
+    let written =
+        || shell.path(DATA).join("archive/0/layers.0").metadata().map_or(0, |it| it.len());
+    let before = written();
+    shell.ok(&format!("admin history 2 --yes {CLUSTER}"));
+    eventually("it has begun to archive them", || written() > before);
+    shell.kill("c/node-1/pid");
+    stop(&shell);
+
+    shell.sh("c/node-2", "mv data history-of-* new && mv old/* .");
+    let voter = crate::followed_backup::Running(shell.serve("c/node-1"));
+    shell.commit_blocks(CLUSTER, 13..=20);
+    until_the_log_is_purged(&shell, 19);
+    drop(voter);
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at(&shell, 2), Value::Null);
+    assert_eq!(error_at(&shell, 5), "unavailable");
+    shell.fails(&format!("backup {CLUSTER} --to b"), &["blocks 3 to "]);
+}
+
+fn until_the_log_is_purged(shell: &Shell, folded: u64) {
+    crate::last_copies::until_status(shell, 1, "folded", json!(folded));
+    let voter = || shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
+    eventually("the log is purged", || {
+        let status: Value = serde_json::from_slice(&voter()).unwrap();
+        status["servers"][0]["counters"]["log_bytes"] == 0
+    });
+}
+
 #[test]
 fn a_gap_is_believed_of_the_disk_that_has_skipped_it_or_of_the_operator() {
     let save_window = "mkdir -p layers/window && cp -R layers/window archive/ \
@@ -157,12 +197,7 @@ fn a_gap_is_believed_of_the_disk_that_has_skipped_it_or_of_the_operator() {
         shell.kill("c/node-2/pid");
         shell.sh(DATA, step);
         shell.commit_blocks(CLUSTER, blocks + 1..=16);
-        crate::last_copies::until_status(&shell, 1, "folded", json!(15));
-        let voter = || shell.output(&format!("status {CLUSTER} --json"), b"").stdout;
-        eventually("the log is purged", || {
-            let status: Value = serde_json::from_slice(&voter()).unwrap();
-            status["servers"][0]["counters"]["log_bytes"] == 0
-        });
+        until_the_log_is_purged(&shell, 15);
         shell.ok("cluster up --dir c");
         if needs_word {
             assert_eq!(error_at(&shell, 10), "unavailable");

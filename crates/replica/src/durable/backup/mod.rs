@@ -16,6 +16,7 @@ pub use writing::BackupLog;
 use crate::schema::codec;
 use crate::schema::consensus::{self, Entry, LogId};
 use bytes::Bytes;
+use forkwood_store::ClusterVersion;
 use forkwood_trees::{BlockNumber, Result, TreeState};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -33,7 +34,14 @@ pub enum BackupRequest {
     /// A cluster that is founded anew from the same files has the same digest, so it must also have
     /// the backup's `newest` block. And its entry before `from` must be of `last_term`,
     /// as the backup's is. If not, it fails as `StaleBase`, once a majority has confirmed that.
-    Entries { founding: Vec<u8>, from: u64, newest: (BlockNumber, Vec<TreeState>), last_term: u64 },
+    /// It fails as `PermissionDenied` if the cluster's version is later than the program `supports`.
+    Entries {
+        founding: Vec<u8>,
+        from: u64,
+        newest: (BlockNumber, Vec<TreeState>),
+        last_term: u64,
+        supports: ClusterVersion,
+    },
     /// Keeps the log for a few seconds more, as for a server that copies the state: `()`.
     HoldLog,
     /// The backup of this name has all that was acknowledged until `lag` ago: `()`.
@@ -65,6 +73,8 @@ impl BackupRequest {
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
     pub(crate) entries: Vec<Decided>,
+    /// The cluster's, once they were read.
+    pub(crate) version: ClusterVersion,
     /// Whether the voter has all that was acknowledged before the request, as a majority confirms.
     pub keeps_up: bool,
     /// Whether the backup has all that too, with these entries.

@@ -37,7 +37,10 @@ impl LoggedBlocks {
                 return Err(log.lack(&why, &found.firsts[at..]));
             }
             let added = segments::read(dir, first).and_then(|entries| log.add(entries));
-            added.map_err(|error| log.lack(&error.message, &found.firsts[at..]))?;
+            added.map_err(|error| match error.code {
+                Code::PermissionDenied => error,
+                _ => log.lack(&error.message, &found.firsts[at..]),
+            })?;
             log.segments.push((first, start..log.end.applied()));
         }
         match found.lost_end() {
@@ -56,6 +59,7 @@ impl LoggedBlocks {
                 return Err(Code::Corrupt.because("it has a segment of another log"));
             }
             self.end = self.end.after(&entry, false).0;
+            self.end.registry.version.check_is_known(self.dir.display())?;
             let new = block.filter(|&block| Some(block) > self.last());
             self.blocks.extend(new.map(|block| (block, self.end.applied(), weight_bytes(&entry))));
         }

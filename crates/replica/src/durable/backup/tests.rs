@@ -32,7 +32,7 @@ fn fill(disk: Disk, dir: &Path, durable: &mut u64) -> Result<()> {
             block: None,
         };
         let entries = (from..=last).map(decided).collect();
-        log.append(&Batch { entries, keeps_up: true, is_current: true })?;
+        log.append(&Batch { entries, version: <_>::default(), keeps_up: true, is_current: true })?;
         *durable = last;
     }
     Ok(())

@@ -4,6 +4,7 @@ use super::segments::{self, FOLLOWED, LOG, MAGIC, Segments, VERSION};
 use super::{BackupRequest, Batch, Decided};
 use crate::schema::{codec, consensus::LogId, position::Position};
 use forkwood_disk::{Disk, Journal};
+use forkwood_store::{ClusterVersion, raise_version};
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeState};
 use std::{
     fs::File,
@@ -18,6 +19,8 @@ pub struct BackupLog {
     disk: Disk,
     dir: PathBuf,
     founding: Vec<u8>,
+    /// Its directory has at least this one.
+    version: ClusterVersion,
     journal: Journal,
     /// The index of the entry that it takes next.
     next: u64,
@@ -58,8 +61,9 @@ impl BackupLog {
                 _ => error,
             })?;
         let (founding, next, last) = (position.founding, first + count, position.last);
+        let (version, newest) = Default::default();
         let mut log =
-            Self { disk, dir: dir.into(), founding, journal, next, last, newest: None, _lock };
+            Self { disk, dir: dir.into(), founding, version, journal, next, last, newest, _lock };
         for &first in found.firsts.iter().rev() {
             let entries = segments::read(dir, first).map_err(|error| damaged(error.message))?;
             entries.iter().for_each(|decided| log.note(decided));
@@ -86,6 +90,7 @@ impl BackupLog {
             from: self.next,
             newest,
             last_term,
+            supports: ClusterVersion::NEWEST,
         }
     }
 
@@ -100,6 +105,10 @@ impl BackupLog {
 
     /// The batch is durable on return.
     pub fn append(&mut self, batch: &Batch) -> Result<()> {
+        if batch.version > self.version {
+            raise_version(&self.disk, &self.dir, batch.version)?;
+            self.version = batch.version;
+        }
         for decided in &batch.entries {
             if (decided.entry.log_id.index, &decided.founding) != (self.next, &self.founding) {
                 return Err(

@@ -1,6 +1,7 @@
 //! The chain as the planner sees it.
 
 use crate::{
+    peer::LOG_HOLD,
     raft::Host,
     schema::position::Position,
     state::node::{Node, blocking},
@@ -11,16 +12,20 @@ use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeId};
 use std::{cell::OnceCell, time::Instant};
 
 /// Keeps the log and the layers for a server that copies the state. Past the disk's budget for pins,
-/// it keeps them only while the copy advances, and every voter has room for that budget once more.
+/// it keeps them only while the copy advances, and each server has room for that budget once more.
 pub fn hold_for_a_copy(node: &Host, is_advancing: bool) {
     node.oversight.lock().copied_at = Some(Instant::now());
     let (true, Ok(run), Ok(store)) = (is_advancing, node.run(), node.applier.store()) else {
         return;
     };
     let rooms = Vec::from_iter(run.answers.lock().values().filter_map(|it| it.standing.room));
-    let budget_bytes = node.config.store.budgets().pin_budget_bytes;
-    if rooms.into_iter().chain(node.room()).all(|room| room.for_blocks > budget_bytes) {
-        store.keep_layers_for_a_copy();
+    // The floor is one for all, so the followers keep those layers too. One that is not ready, as
+    // the copier, is passed over.
+    let follower_lacks_room =
+        node.load_reports.recent().values().any(|it| it.is_ready && it.lacks_room);
+    let mut rooms = rooms.into_iter().chain(node.room());
+    if rooms.all(|room| room.can_keep_pins(&node.config)) && !follower_lacks_room {
+        store.keep_layers_for_a_copy(LOG_HOLD);
         node.oversight.lock().copy_advanced_at = Some(Instant::now());
     }
 }

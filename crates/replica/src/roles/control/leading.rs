@@ -47,6 +47,10 @@ async fn lead(node: &Host, leader: Leadership) {
             continue;
         }
         node.oversight.lock().heartbeats.tick(HEARTBEAT_PERIOD.as_millis() as u64);
+        if let Ok(store) = node.applier.store() {
+            let sizes = store.tip().trees.iter().map(|tree| tree.size).collect();
+            node.oversight.lock().heartbeats.note_sizes(sizes);
+        }
         node.roll_has_news.notify_one();
         if let Err(error) = plan(node, leader).await.and(brief(node).await) {
             tracing::debug!(%error, "no plan for the holders could be made");
@@ -175,7 +179,7 @@ fn hear(
     oversight.figures.extend(figures.map(|it| (from, it)));
     let mut briefing = oversight.briefings.get(&from).cloned().unwrap_or_default();
     (briefing.leader, briefing.called) = (node.me.id, position.custody.called());
-    briefing.is_unreached = is_unreached;
+    (briefing.is_unreached, briefing.version) = (is_unreached, position.registry.version);
     briefing.applied = node.applier.position().last;
     if inventory.is_some_and(|inventory| oversight.roll.hear(from, *inventory)) {
         node.roll_has_news.notify_one();

@@ -197,6 +197,7 @@ fn add_health(spread: &mut Spread, health: Health, genesis: &Genesis) {
         used_bytes: zone.used_bytes,
         room_bytes: zone.room_bytes,
     };
+    spread.days_of_room = health.days_of_room();
     spread.extents = Some(proto::ExtentCounts {
         total: health.extents.total as u64,
         short: health.extents.short as u64,

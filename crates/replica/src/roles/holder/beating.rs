@@ -7,7 +7,7 @@ use super::{
     status::{self, Contents},
 };
 use crate::{
-    durable::backup::SHOW_PERIOD,
+    durable::{backup::SHOW_PERIOD, version},
     peer::{Briefing, Charter, HEARTBEAT_PERIOD, HolderFigures, Request, ToLeader},
     raft::admission,
     schema::{consensus::LogId, leaps},
@@ -76,6 +76,7 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
 
 /// Takes in the reply to a heartbeat. Whatever else it needs, it asks of the server `via`.
 pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> Result<()> {
+    version::hear(&node.config, briefing.version).await?;
     let Briefing { leader, applied, orders, dues, twins, roster_digest, unwell, .. } = briefing;
     *node.unwell.lock() = unwell;
     *node.leader.lock() = Some(leader);

@@ -4,8 +4,9 @@ use super::{fold_turns::FoldTurns, node::HolderNode};
 use crate::durable::watched;
 use forkwood_control::{Fetch, Have, Orders};
 use forkwood_store::{Condition, ExtentReport, Floor};
-use forkwood_trees::Result;
+use forkwood_trees::{ExtentId, Result, TreeId};
 use std::{
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -99,6 +100,7 @@ async fn fetch(node: &HolderNode, fetched: &Notify) {
         let orders = orders_where(node, |_| true).await;
         let Some(Fetch { extent, donors }) = next_fetch(node, &orders) else {
             node.fetching.lock().end();
+            expect(node, BTreeSet::new(), fetched);
             let changed = orders_where(node, |now| *now != orders);
             // What it lacks can change while its orders do not.
             let patience = if orders.fetch.is_empty() { Duration::MAX } else { RETRY_PAUSE };
@@ -112,27 +114,44 @@ async fn fetch(node: &HolderNode, fetched: &Notify) {
         let is_superseded = |now: &Orders| {
             now.fetch != orders.fetch && next_fetch(node, now).is_none_or(|it| it.extent != extent)
         };
+        let urgency = donors.len();
         let taken = tokio::select! {
             taken = async { node.store()?.take(extent, floor(&orders), donors).await } => taken,
             _ = orders_where(node, is_superseded) => continue,
         };
         if went_well("a fetch", taken).await {
             node.fetching.lock().end();
+            let orders = orders_where(node, |_| true).await;
+            let coming = fetched_extents(node, &orders).map(|it| orders.coming_trees(&it, urgency));
+            expect(node, coming.unwrap_or_default(), fetched);
             fetched.notify_one();
         } else {
+            expect(node, BTreeSet::new(), fetched);
             node.fetching.lock().fail(Instant::now());
         }
     }
 }
 
+/// What has waited for other extents to come is indexed at the next fold.
+fn expect(node: &HolderNode, trees: BTreeSet<TreeId>, fetched: &Notify) {
+    if node.store().is_ok_and(|store| store.expect_more_of(trees)) {
+        fetched.notify_one();
+    }
+}
+
 fn next_fetch(node: &HolderNode, orders: &Orders) -> Option<Fetch> {
+    orders.next_fetch(&fetched_extents(node, orders)?).cloned()
+}
+
+/// `None` if there is nothing to fetch.
+fn fetched_extents(node: &HolderNode, orders: &Orders) -> Option<BTreeMap<ExtentId, Have>> {
     // One that is all here needs only the next fold.
     let fetched = |it: &ExtentReport| match it.condition {
         Condition::Joining => Have::Whole { folded: it.block },
         _ => have(it),
     };
     let all = node.store().ok().filter(|_| !orders.fetch.is_empty())?.extents();
-    orders.next_fetch(&all.iter().map(|it| (it.extent, fetched(it))).collect()).cloned()
+    Some(all.iter().map(|it| (it.extent, fetched(it))).collect())
 }
 
 fn floor(orders: &Orders) -> Floor {

@@ -1,6 +1,7 @@
 //! What a holder tells the operator of itself.
 
 use super::{duties::have, node::HolderNode};
+use crate::durable::version;
 use crate::peer::{HEARTBEAT_PERIOD, HolderFigures};
 use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{Condition, ExtentReport, Holder, HolderStats};
@@ -32,18 +33,20 @@ pub fn status(node: &HolderNode) -> ServerStatus {
 fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> ServerStatus {
     let is_heard =
         node.briefed.lock().is_some_and(|at| at.elapsed() < MISSED_BEATS * HEARTBEAT_PERIOD);
-    let obstacle = (node.store().err().map(|error| error.message))
-        .or_else(forkwood_disk::hung_read)
-        .or_else(|| (!is_heard).then(|| "no leader takes its heartbeats".into()))
-        .or_else(|| node.admission.obstacle())
-        .or_else(|| {
-            let is_in_doubt = extents.iter().any(|it| it.condition == Condition::Unconfirmed);
-            is_in_doubt.then(|| "it has yet to check its extents against the chain".into())
-        })
-        .or_else(|| {
-            let uncalled = || format!("no voter has reached it at {} yet", node.own.site.address);
-            (!node.is_called.load(Relaxed)).then(uncalled)
-        });
+    let obstacle =
+        (version::check(&node.config).and(node.store()).err().map(|error| error.message))
+            .or_else(forkwood_disk::hung_read)
+            .or_else(|| (!is_heard).then(|| "no leader takes its heartbeats".into()))
+            .or_else(|| node.admission.obstacle())
+            .or_else(|| {
+                let is_in_doubt = extents.iter().any(|it| it.condition == Condition::Unconfirmed);
+                is_in_doubt.then(|| "it has yet to check its extents against the chain".into())
+            })
+            .or_else(|| {
+                let uncalled =
+                    || format!("no voter has reached it at {} yet", node.own.site.address);
+                (!node.is_called.load(Relaxed)).then(uncalled)
+            });
     let lack = {
         let (dues, standing) = &mut *node.dues.lock();
         standing.lack(dues, &extents.iter().map(|it| (it.extent, have(it))).collect())
@@ -76,6 +79,7 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
             .or_else(|| extents.iter().find_map(fault))
             .unwrap_or_default(),
         draining,
+        cluster_version: node.config.store.version.get().0,
         folded: served.map(|it| it.block.0).min().unwrap_or(0),
         disk_bytes,
         base_bytes: disk_bytes,

@@ -3,7 +3,7 @@
 use super::{
     departures,
     handover::hand_over_to,
-    hang, last_history, quorum,
+    hang, last_history, quorum, raise,
     reconfigure::{check_witnesses, dismiss, want},
 };
 use crate::{
@@ -66,7 +66,8 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
         AdminCommand::Remove { id } if node.applier.position().only_holds(id) => {
             identities::log_leaver(node, id, None).await?;
             let check = || departures::check_is_emptied(node, id, order.accepted);
-            return change_map(node, &run, attempt, Entry::GiveUp(id), check).await;
+            let action = Action::Control { attempt: Some(attempt), entry: Entry::GiveUp(id) };
+            return log_checked(node, &run, attempt, action, check).await;
         }
         AdminCommand::Remove { id } => (None, Some(id)),
         AdminCommand::ReplaceVoter { old, new } if old == new.id || new.role != Role::Voter => {
@@ -79,7 +80,12 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
         }
         AdminCommand::ChangeMap(entry) => {
             let check = || departures::check_entry(node, entry.clone(), order.accepted);
-            return change_map(node, &run, attempt, entry.clone(), check).await;
+            let action = Action::Control { attempt: Some(attempt), entry: entry.clone() };
+            return log_checked(node, &run, attempt, action, check).await;
+        }
+        AdminCommand::RaiseClusterVersion(version) => {
+            let action = Action::RaiseClusterVersion { attempt, version };
+            return log_checked(node, &run, attempt, action, || raise::check(node, version)).await;
         }
         AdminCommand::PrepareStop { id } => {
             let _turn = run.change_turn.lock().await;
@@ -257,18 +263,16 @@ async fn decide(
 }
 
 /// Logs an operator's entry or its refusal, and returns the count of entries with it.
-async fn change_map<F: Future<Output = Result<()>>>(
+async fn log_checked<F: Future<Output = Result<()>>>(
     node: &Host,
     run: &Incarnation,
     attempt: AttemptId,
-    entry: Entry,
+    action: Action,
     check: impl Fn() -> F,
 ) -> Result<u64> {
     let _turn = run.change_turn.lock().await;
     match until_allowed(node, run, check).await {
-        Ok(leader) => {
-            submit_as(node, leader, Action::Control { attempt: Some(attempt), entry }).await?
-        }
+        Ok(leader) => submit_as(node, leader, action).await?,
         Err(error) => refuse(node, attempt, error).await?,
     };
     Ok(node.applier.applied())

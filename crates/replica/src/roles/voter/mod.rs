@@ -7,6 +7,7 @@ mod hang;
 mod last_history;
 mod later_voters;
 mod quorum;
+mod raise;
 mod reconfigure;
 mod stand_aside;
 mod upkeep;

@@ -129,7 +129,10 @@ async fn open(
         None => node.current(max_lag).await?.fork(None)?,
     };
     fork.set_owner(caller.owner())?;
-    fork.expect_reads_on(&caller.cpu);
+    match caller.audience.builds() {
+        true => fork.expect_reads_on(&caller.cpu),
+        false => fork.expect_no_building(),
+    }
     fork.is_untrusted = caller.identity.role_on_forks() != Access::Committer;
     let (sender, signals) = mpsc::channel(1);
     let (watcher, owner) = (fork.watcher(), caller.account.clone());
@@ -143,12 +146,12 @@ async fn open(
         signals: sender,
         opened,
         busy: busy.clone(),
-    });
+    })?;
     node.timings.open.observe(started.elapsed());
     node.counters.forks_opened.fetch_add(1, Relaxed);
     Ok(Session {
         node: node.clone(),
-        caller: caller.clone(),
+        caller: Caller { cpu: caller.cpu.for_new_fork(), ..caller.clone() },
         place,
         fork,
         busy,

@@ -81,7 +81,10 @@ function showServers({ servers, server, members }) {
     servers.length < members ? `${servers.length} of ${members}` : 'lag is in log entries';
 }
 
-function showExtents({ extents, trees, warnings, floor, width, copy_bytes }, settings) {
+function showExtents(
+  { extents, trees, warnings, floor, width, copy_bytes, days_of_room },
+  settings,
+) {
   find('#extents-note').textContent = extents
     ? `${whole.format(extents.total)}, of which ${extents.short} short, ${extents.unreadable} unreadable and ${extents.moving} moving`
     : 'unknown without a leader';
@@ -89,6 +92,7 @@ function showExtents({ extents, trees, warnings, floor, width, copy_bytes }, set
   find('#extents').replaceChildren(drawExtents(trees));
   find('#floor').textContent = [
     ...(extents ? [`A copy takes ${bytes(copy_bytes)} on ${width} holder(s)`] : []),
+    ...(days_of_room == null ? [] : [`Room is left for ${days_of_room.toFixed(1)} days`]),
     `Holders fold up to block ${floor.fold_to}, and layers are deleted up to block ${floor.drop_to}`,
     `Settings: ${Object.entries(settings)
       .map((pair) => pair.join('='))

@@ -25,6 +25,8 @@ use std::{
 
 /// A fork that was used this recently is taken to be in mid-slot.
 const BUSY_SPAN: Duration = Duration::from_secs(1);
+/// Kubernetes, the shipped unit and the compose file all kill after 30 s.
+const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 /// Holds the pages of two blocks at the peak load.
 const MAX_DIRECT_READ_BYTES: u64 = 256 << 20;
 
@@ -58,6 +60,11 @@ pub struct ServerConfig {
     /// How much applied log a voter keeps. A server that is further behind copies the state. `admin
     /// set` overrides it. Default: 512 MiB.
     pub log_keep_bytes: Option<u64>,
+    /// A server exits within this time of SIGTERM. Default: 25000.
+    pub stop_timeout_ms: Option<u64>,
+    /// How much of that it may wait for idle forks, and for voters that catch up. Default: all but
+    /// the last 2.5 s.
+    pub stop_wait_ms: Option<u64>,
     /// If false, clients come here only when no other server answers. Default: true.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub takes_clients: bool,
@@ -101,6 +108,9 @@ pub struct ServerConfig {
     /// For tests in which idle forks must go on counting as at work.
     #[serde(skip)]
     pub busy_span: Option<Duration>,
+    /// For tests, in place of `/proc/stat`.
+    #[serde(skip)]
+    pub proc_stat: Option<PathBuf>,
     /// Has the program's allocator give its free memory back to the system.
     #[serde(skip)]
     pub release_memory: Option<fn()>,
@@ -134,6 +144,8 @@ impl ServerConfig {
             pid_file: None,
             leader_lease_ms: None,
             log_keep_bytes: None,
+            stop_timeout_ms: None,
+            stop_wait_ms: None,
             takes_clients: true,
             local_clients_only: false,
             archive: false,
@@ -148,6 +160,7 @@ impl ServerConfig {
             limits: Limits::default(),
             disk: Disk::default(),
             busy_span: None,
+            proc_stat: None,
             file: None,
             release_memory: None,
             build: None,
@@ -162,6 +175,7 @@ impl ServerConfig {
         let positive = [
             ("id", Some(self.id.0)),
             ("leader_lease_ms", self.leader_lease_ms),
+            ("stop_timeout_ms", self.stop_timeout_ms),
             ("holder.disk_bytes", self.holder.as_ref().and_then(|it| it.disk_bytes)),
             ("limits.memory_bytes", self.limits.memory_bytes),
         ];
@@ -213,7 +227,16 @@ impl ServerConfig {
 
     /// The memory in which a holder's key indexes must fit.
     pub fn index_memory_bytes(&self) -> u64 {
-        self.memory_bytes() / 4 * if self.only_holds() { 3 } else { 2 }
+        self.memory_bytes() / 4 * forkwood_control::Capacity::memory_quarters(self.only_holds())
+    }
+
+    /// The time within which it exits, once it is told to stop.
+    pub fn stop_timeout(&self) -> Duration {
+        duration(self.stop_timeout_ms, STOP_TIMEOUT)
+    }
+
+    pub(crate) fn stop_wait(&self) -> Duration {
+        duration(self.stop_wait_ms, self.stop_timeout())
     }
 
     pub(crate) fn busy_span(&self) -> Duration {

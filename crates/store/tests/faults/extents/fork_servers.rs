@@ -9,6 +9,7 @@ use forkwood_trees::{ServerId, TreeId, Write};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 use tempfile::tempdir;
 
 impl Site {
@@ -270,6 +271,26 @@ async fn blocks_are_refused_while_the_floor_stands_still_though_every_holder_ans
     eventually("blocks are refused", async || refusal(&site) == Some(Code::Storage)).await;
     site.run_to(140).await;
     eventually("blocks are taken", async || refusal(&site).is_none()).await;
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_layers_count_as_a_pile_that_come_while_a_copy_is_waited_for() {
+    let mut history = History::new(78, 100, 0, 1, Field::from_noise).await;
+    for _ in 0..280 {
+        history.push_empty_block().await;
+    }
+    let mut site = Site::with_copies(history, 12, &[11]).await;
+    site.restart_with(BARE, Options { pin_budget_bytes: 1, ..site.options(BARE) }).await;
+    site.stores[&BARE].keep_layers_for_a_copy(Duration::from_secs(3600));
+    site.commit_to(140).await;
+    // The store looks several times meanwhile.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(site.stores[&BARE].check_takes_blocks(), Ok(()));
+    site.stores[&BARE].keep_layers_for_a_copy(Duration::ZERO);
+    site.commit_to(280).await;
+    eventually("it refuses", async || site.stores[&BARE].check_takes_blocks().is_err()).await;
+    site.run_to(280).await;
     site.end().await;
 }
 

@@ -163,6 +163,23 @@ async fn a_look_ahead_that_hangs_holds_up_no_request_before_the_one_that_it_hang
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn on_a_wide_copy_requests_wait_for_their_look_ahead_but_not_for_ever() {
+    let mut site = super::wide::wide_site(Field::from_noise).await;
+    site.run_to(16).await;
+    let (mut pipeline, reference) = site.pipeline(writes(0..40));
+    let (stuck, began) =
+        (tokio::runtime::Builder::new_current_thread().build().unwrap(), Instant::now());
+    {
+        let (_on_it, Pipeline { fork, share, requests, .. }) = (stuck.enter(), &mut pipeline);
+        fork.look_ahead(share, &requests[0], |nth| requests.get(nth + 1).cloned(), Some);
+    }
+    pipeline.run(0..2).await;
+    assert!(began.elapsed() >= Duration::from_millis(200));
+    assert_eq!(pipeline.finish(reference).await, 40);
+    stuck.shutdown_background();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn look_aheads_that_fail_change_no_answer_and_are_not_repeated() {
     let site = Site::by_tree(83).await;
     site.slow_down(Duration::from_millis(10));

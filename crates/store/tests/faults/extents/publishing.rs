@@ -3,7 +3,6 @@
 use super::Site;
 use crate::history::History;
 use crate::net::eventually;
-use bytes::Bytes;
 use forkwood_store::layer::Layer;
 use forkwood_store::peers::publication::Content;
 use forkwood_store::peers::{Lane, Request, decode};
@@ -181,35 +180,6 @@ async fn a_server_that_is_unwell_gets_a_block_and_passes_none_of_it_on() {
     site.end().await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_layer_is_staged_without_a_verdict_and_then_counts_only_with_the_digest_in_the_log() {
-    let history = History::new(74, 60_000, 0, 1, Field::from_noise).await;
-    let site = Site::spread(history).await;
-    site.check_all().await;
-    let (origin, mut builder) = (&site.stores[&1], fork_as(&site.stores[&1], "builder"));
-    builder.run(&block(1)[3..]).await;
-    *site.fleet.net.tap.lock() = Some(Arc::new(|_, request, reply| match decode(request) {
-        Ok(Request::Offer(_, Content::Verdict)) => Bytes::new(),
-        _ => reply,
-    }));
-    builder.publish().await.unwrap();
-    site.until_all_have_staged().await;
-    let mut candidate = builder.propose(AttemptId(1), vec![]).await.unwrap();
-    // The digest follows a mark of four bytes.
-    let mut steps = candidate.steps.to_vec();
-    steps[4] ^= 1;
-    candidate.steps = steps.into();
-    let (commit, fetcher) = (Command::Commit(candidate), &site.stores[&7]);
-    for store in [origin, fetcher] {
-        store.apply(vec![1], &commit, &NoPeers).await.unwrap().unwrap();
-    }
-    assert_eq!((fetcher.stats().blocks_adopted, fetcher.stats().blocks_rehashed), (0, 1));
-    let times = std::collections::HashMap::<_, _>::from_iter(origin.publication_times());
-    assert_eq!(times["published.origin.proof_checked.count"], 1);
-    drop(builder);
-    site.end().await;
-}
-
 /// Eight validators that may commit, and so share nothing but the publication. Gives their rounds.
 async fn validate(store: &Store, base: Option<BlockNumber>, ops: &[Op]) -> (u64, Vec<Fork>) {
     let rounds = store.stats().holder_rounds;
@@ -284,7 +254,7 @@ async fn a_server_hashes_four_more_blocks_once_its_validators_want_only_the_last
     let hashed = Arc::new(Mutex::new(BTreeSet::new()));
     let (noted, store) = (hashed.clone(), &site.stores[&7]);
     *site.fleet.net.tap.lock() = Some(Arc::new(move |_, request, reply| {
-        if let Ok(Request::Offer(publication, Content::Proof(_))) = decode(request) {
+        if let Ok(Request::Offer(publication, Content::Opening)) = decode(request) {
             noted.lock().insert(publication);
         }
         reply

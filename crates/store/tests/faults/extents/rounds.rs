@@ -3,8 +3,8 @@
 use super::{BARE, Site};
 use crate::history::{History, KeyShape, ascending};
 use crate::net::eventually;
-use forkwood_store::{HolderStats, Options, Store};
-use forkwood_trees::{Answer, Field, LeafIndex, Op, Read, SharedKeys, TreeId, Write};
+use forkwood_store::{HolderStats, Options, Share, Store};
+use forkwood_trees::{Answer, Field, KeysDigest, LeafIndex, Op, Read, SharedKeys, TreeId, Write};
 use futures::future::{FutureExt, join_all};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -175,6 +175,46 @@ async fn forks_share_one_look_up_of_a_long_list_though_the_holders_are_slow() {
     join_all((0..8).map(ask)).await;
     let rounds = store.stats().holder_rounds - before;
     assert!((steps..2 * steps).contains(&rounds), "{rounds} rounds for {steps} steps");
+    site.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proposer_s_lists_are_looked_up_only_where_a_validator_asks_and_then_all_at_once() {
+    let history = History::new(63, 30_000, 8, 500, Field::from_noise).await;
+    let mut site = Site::spread(history).await;
+    site.restart_with(7, Options { hash_cache_bytes: 16 << 20, ..site.options(7) }).await;
+    site.run_to(8).await;
+    let (store, reference) = (&site.stores[&7], &site.history.reference);
+    let (tree, share) = (TreeId::NULLIFIERS, Share::default());
+    let old = key_at(reference, tree, 3_000).await;
+    let keys =
+        |n: u64| Vec::from_iter((300 * n..300 * n + 300).map(Field::from_noise).chain([old]));
+    let listed = |n| Read::SharedValues { tree, keys: SharedKeys::Listed(keys(n).into()) };
+    let named = |n| Read::SharedValues { tree, keys: SharedKeys::Named(KeysDigest::of(&keys(n))) };
+    let (block, rounds) = (store.tip().number, || store.stats().holder_rounds);
+    let (snapshot, expected) = (store.snapshot(block).unwrap(), reference.snapshot(block).unwrap());
+    let check = async |n| {
+        assert_eq!(snapshot.read(&[named(n)]).await, expected.read(&[listed(n)]).await);
+    };
+
+    let before = rounds();
+    snapshot.clone().take_published_keys(&share, vec![listed(9000)]).await.unwrap();
+    assert_eq!(rounds(), before);
+    check(9000).await;
+    assert!(rounds() > before);
+
+    // Its validators are here by now.
+    snapshot.clone().take_published_keys(&share, vec![listed(9001), listed(9002)]).await.unwrap();
+    let before = rounds();
+    join_all([9001, 9002].map(check)).await;
+    assert_eq!(rounds(), before);
+
+    // A proposer does not wait for its validators, and the first has every list looked up.
+    let (earlier, before) = (store.snapshot(store.tip().parent).unwrap(), rounds());
+    let taking = earlier.clone().take_published_keys(&share, vec![listed(9003)]);
+    assert_eq!(futures::FutureExt::now_or_never(taking), Some(Ok(())));
+    assert_eq!(earlier.read(&[named(9004)]).await, [Ok(Answer::KeysUnknown)]);
+    eventually("the list is looked up", async || rounds() > before).await;
     site.end().await;
 }
 

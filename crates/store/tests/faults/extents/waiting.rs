@@ -271,6 +271,23 @@ async fn a_reader_that_began_before_the_announcement_waits_from_its_next_sample(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_committer_that_says_that_it_builds_nothing_waits_as_a_reader_does() {
+    let (pair, block) = (Pair::new(98).await, block());
+    let builder = pair.publish("builder", &block).await;
+    pair.hold_proofs(1).await;
+    pair.start_racers().await;
+    let mut fork = fork_of(pair.runner(), Owner::Builder("validator".into()));
+    fork.expect_no_building();
+    let searched = pair.keys_searched();
+    let validating = pair.validate([], (&block, 1), async {});
+    let (answers, _) = tokio::join!(send(&mut fork, &block, 1), validating);
+    assert_eq!(pair.keys_searched(), searched);
+    assert_eq!(answers, pair.expected(&block, 1).await);
+    drop((builder, fork));
+    pair.end().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn of_blocks_with_one_sketch_each_reader_waits_for_its_own() {
     let pair = Pair::new(93).await;
     let rival = block_but(0, TreeId::PUBLIC_DATA, |it| it[0].value = 1.into());
@@ -288,6 +305,12 @@ async fn of_blocks_with_one_sketch_each_reader_waits_for_its_own() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_long_request_does_not_sit_out_the_publication_of_a_silent_origin() {
     let pair = Pair::new(95).await;
+    // Had the runner checked the block, it would need nothing more of the origin.
+    let (hook, held) = (&pair.site.fleet.net.hook, pair.site.fleet.net.hook.lock().take().unwrap());
+    *hook.lock() = Some(Arc::new(move |to, lane| match (to.0, lane) {
+        (RUNNER, Lane::Bulk) => Box::pin(std::future::pending()),
+        _ => held(to, lane),
+    }));
     let builder = pair.publish("builder", &block()).await;
     pair.hold_proofs(1).await;
     let silent = &pair.site.fleet.net.silent;
@@ -361,7 +384,7 @@ async fn steps_open_before_their_root_is_known_and_harm_nobody_if_it_is_not_the_
 async fn nothing_opens_on_a_proof_that_was_spoiled_on_its_way() {
     let pair = Pair::new(96).await;
     *pair.site.fleet.net.tap.lock() = Some(Arc::new(|_, request, reply| {
-        let Ok(Request::Slice(SliceId { content: Content::Proof(_), .. })) = decode(request) else {
+        let Ok(Request::Slice(SliceId { content: Content::Opening, .. })) = decode(request) else {
             return reply;
         };
         let mut reply = reply.to_vec();

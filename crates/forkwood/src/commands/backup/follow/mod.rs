@@ -4,8 +4,7 @@ mod files;
 
 use super::board;
 use super::servers::{
-    LIST_TIMEOUT, REPORT_PERIOD, ask_voter, check_is_of_this_release, refresh_servers, tell_voters,
-    voters,
+    LIST_TIMEOUT, REPORT_PERIOD, ask_voter, check_version, refresh_servers, tell_voters, voters,
 };
 use crate::{arguments::ClusterArg, output, shares::Manifest, signals};
 use anyhow::{Context, Result, bail, ensure};
@@ -54,7 +53,7 @@ pub async fn follow(cluster: &ClusterArg, client: &Client, dir: &Path, name: &st
     let (stamp, copied) = (store.stamp(), store.tip());
     drop(store);
     for (_, status) in client.status().await {
-        status.iter().try_for_each(|status| check_is_of_this_release(&status.version))?;
+        status.iter().try_for_each(|status| check_version(status).map(drop))?;
     }
     let cluster_name = client.cluster_name().await?;
     let log = BackupLog::open(Disk::default(), dir, &stamp, &cluster_name)?;

@@ -3,6 +3,8 @@
 //! Postcard names nothing, so the order of variants and fields is the format, in openraft's types
 //! too. A new variant goes last and gets a line here. No line may change.
 
+mod messages;
+
 use crate::durable::log::Log;
 use crate::schema::codec;
 use crate::schema::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
@@ -57,13 +59,15 @@ fn actions() {
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     let written = declared.stock.blocks.clone();
-    let (id, intake) = (
-        ServerId(4),
-        forkwood_store::Intake { folded: first, written, skipped: Default::default() },
-    );
-    let has = Action::HistoryHas { id, declared: declared.clone(), intake };
-    assert_stored_as(has, "0f04030901090a000901090a00");
+    let (id, intake) =
+        (ServerId(4), forkwood_store::Intake { folded: first, written, ..Default::default() });
+    let has = Action::HistoryHas { id, declared: declared.clone(), intake: intake.into() };
+    assert_stored_as(has, "0f04030901090a000901090a000000");
+    let (history, blocks) = (declared.history, declared.stock.blocks.clone());
+    assert_stored_as(Action::HistoryTakes { id, history, blocks }, "10040301090a");
     assert_stored_as(Action::Archived { id, declared }, "0904030901090a00");
+    let (attempt, version) = (AttemptId(7), forkwood_store::ClusterVersion(9));
+    assert_stored_as(Action::RaiseClusterVersion { attempt, version }, "110709");
     assert_stored_as(Action::ExpectArchive { id: ServerId(4), address: "d".into() }, "0d040164");
     assert_stored_as(Action::ExpectHistory { id: ServerId(4), address: "d".into() }, "0e040164");
 }

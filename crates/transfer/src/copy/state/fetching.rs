@@ -1,0 +1,161 @@
+//! Fetching a store's parts, and then its layers and its chain.
+
+use super::{CATCH_UP_PAUSE, Progress, Purpose, StateCopy};
+use crate::copy::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
+use crate::peers::copy::{CopyRequest, LentFile, Rest};
+use forkwood_state::base::manifest;
+use forkwood_state::chain_log::ChainLog;
+use forkwood_state::layer::files::LayerFiles;
+use forkwood_state::layer::set::LayerSet;
+use forkwood_state::piece::Proved;
+use forkwood_trees::{BlockNumber, Code, Result};
+use parking_lot::Mutex;
+use std::cell::RefCell;
+
+/// The chain file is written in stretches of this size.
+const CHAIN_STRETCH_BYTES: usize = 16 * CHUNK_BYTES;
+
+impl StateCopy<'_> {
+    /// `None` if the floor has passed most of a spread state's layers meanwhile. Such a copy would end
+    /// below it, or nearly, so it should drop those and go on from there.
+    pub(super) fn fetch(&self, progress: Progress, purpose: Purpose) -> Result<Option<Progress>> {
+        let is_all_layers = progress.is_all_layers(purpose);
+        if is_all_layers {
+            self.borrower.spare_the_donor()?;
+        }
+        let files = LayerFiles::at(&self.options.disk, &self.staging.new.layers);
+        let folded = progress.parts[0].manifest.folding.folded;
+        let layer_set = RefCell::new(LayerSet { folded, layers: files.open_all()? });
+        let progress = RefCell::new(progress);
+        // This is what keeps the donor's session small, and a later call able to resume.
+        let keep_up = || {
+            let after = progress.borrow().layers_through;
+            let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
+            for lent in self.borrower.folded_layers(after)?.ok_or_else(gone)? {
+                self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
+                progress.borrow_mut().layers_through = lent.0;
+            }
+            self.save(&progress.borrow())
+        };
+        let mut started = self.fetch_parts(&progress, purpose, &keep_up)?;
+        while let Purpose::Chain(shares) = purpose {
+            if let Some(blocks) = shares(folded) {
+                progress.borrow_mut().oldest_share = Some(*blocks.start());
+                started = started.max(*blocks.end());
+                break;
+            }
+            std::thread::sleep(CATCH_UP_PAUSE);
+            keep_up()?;
+        }
+        let rest = self.borrow_rest(started)?;
+        let is_here = |block| layer_set.borrow().layers.contains_key(block);
+        let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
+        // A layer's links add up to half of its body.
+        self.make_room(rest.chain_bytes + lacking.map(|(_, bytes)| bytes * 3 / 2).sum::<u64>())?;
+        let middle = rest.layers.get(rest.layers.len() / 2).filter(|_| is_all_layers);
+        let is_passed = || -> Result<bool> {
+            let Some(&(middle, _)) = middle else { return Ok(false) };
+            let after = progress.borrow().layers_through;
+            let folded = self.borrower.folded_layers(after)?;
+            Ok(folded.is_none_or(|folded| folded.last().map_or(after, |it| it.0) > middle))
+        };
+        keep_up()?;
+        let orders = self.staging.orders();
+        for (count, &lent) in rest.layers.iter().enumerate() {
+            self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
+            match self.borrower.add_order(&orders, lent.0) {
+                Err(error) if self.needs_orders => return Err(error),
+                _or_else_fetched_when_wanted => {}
+            }
+            let is_due = count % 16 == 15;
+            if (is_due || lent.1 > CHUNK_BYTES as u64 || count + 1 == rest.layers.len())
+                && is_passed()?
+            {
+                tracing::info!("the floor has passed this copy's layers; going on from there");
+                return Ok(None);
+            }
+            if is_due {
+                keep_up()?;
+            }
+        }
+        progress.borrow_mut().has_window = false;
+        self.save(&progress.borrow())?;
+        self.fetch_chain(rest.chain_bytes)?;
+        progress.borrow_mut().has_window = true;
+        self.save(&progress.borrow())?;
+        Ok(Some(progress.into_inner()))
+    }
+
+    /// Returns the newest block that any piece is of.
+    fn fetch_parts(
+        &self,
+        progress: &RefCell<Progress>,
+        purpose: Purpose,
+        save: &dyn Fn() -> Result<()>,
+    ) -> Result<BlockNumber> {
+        let disk = &self.options.disk;
+        let genesis = progress.borrow().genesis.clone();
+        // There is no chain here yet, so the roots are compared with it at the end.
+        let roots = Mutex::new(progress.borrow().roots.clone());
+        let may_donor_stay = purpose.is_join() || matches!(purpose, Purpose::Restore);
+        let is_usable = |proved: &Proved| {
+            let key = (proved.block, proved.piece.tree);
+            // After an override another peer may have lost blocks, and the donor get no further
+            // until this server has joined. A restore's donor never does.
+            let is_known = !may_donor_stay || roots.lock().contains_key(&key);
+            (is_known || self.borrower.has_passed(proved.block) == Ok(true))
+                && *roots.lock().entry(key).or_insert(proved.state) == proved.state
+        };
+        let copy = PartCopy {
+            disk,
+            genesis: &genesis,
+            donors: &self.donors,
+            workers: &Workers::at_full_speed()?,
+            is_usable: &is_usable,
+            give_up_old: &|| self.give_up_old_store(),
+        };
+        let dirs = |part: &PartProgress| {
+            [&self.staging.new, &self.staging.old]
+                .map(|at| at.base.join(part.manifest.part.to_string()))
+        };
+        let mut parts = progress.borrow().parts.clone();
+        for (at, part) in parts.iter_mut().enumerate().filter(|(_, part)| !part.is_complete()) {
+            let [dir, old_dir] = dirs(part);
+            copy.run((&dir, &old_dir), part, &|part| {
+                progress.borrow_mut().parts[at] = part.clone();
+                progress.borrow_mut().roots = roots.lock().clone();
+                save()
+            })?;
+        }
+        let started =
+            parts.iter().map(|part| part.manifest.folding.started).max().unwrap_or_default();
+        for part in &mut parts {
+            let [dir, _] = dirs(part);
+            part.manifest.folding.started = started;
+            // An earlier call may have folded the part since it wrote the manifest.
+            if !dir.join(manifest::FILE_NAME).try_exists()? {
+                PartCopy::finish(disk, &dir, &part.manifest)?;
+            }
+        }
+        Ok(started)
+    }
+
+    /// Borrows the chain and the layers once the donor has passed `started`.
+    fn borrow_rest(&self, started: BlockNumber) -> Result<Rest> {
+        if !self.donor_passes(started)? {
+            return Err(Code::Unavailable.because("the donor is behind an earlier one"));
+        }
+        self.borrower.ask(CopyRequest::Rest(self.borrower.session))
+    }
+
+    fn fetch_chain(&self, bytes: u64) -> Result<()> {
+        let (disk, path) = (&self.options.disk, &self.staging.new.chain);
+        self.staging.remove_chain(&self.staging.new)?;
+        let file = disk.create(path)?;
+        for start in (0..bytes).step_by(CHAIN_STRETCH_BYTES) {
+            let stretch = start..bytes.min(start + CHAIN_STRETCH_BYTES as u64);
+            file.write_at(&self.borrower.read(LentFile::Chain, stretch)?, start)?;
+        }
+        ChainLog::adopt(disk, path)
+    }
+}
