@@ -1,5 +1,7 @@
 //! What the planner needs to know of the chain.
 
+use crate::overdue::FloorHistory;
+use crate::pile::Pile;
 use crate::settings::Chosen;
 use forkwood_trees::{BlockNumber, ServerId, TreeId, TreeKind};
 
@@ -20,12 +22,16 @@ pub trait Chain {
     /// The oldest block of the window. It and its ancestors are final.
     fn oldest(&self) -> BlockNumber;
 
-    /// The final block up to which layers have passed the deadline or the budget for pins. No
-    /// single server keeps the floor below it.
-    fn overdue(&self) -> BlockNumber;
+    /// The layers that the leader keeps up to [`Chain::oldest`].
+    fn pile(&self) -> Pile;
 
-    /// [`Chain::overdue`] for half of the deadline and of the budget.
-    fn half_due(&self) -> BlockNumber;
+    /// For how long it has kept them.
+    fn floor_history(&self) -> FloorHistory;
+
+    /// The disk that the leader has to spare.
+    fn spare_bytes(&self) -> u64 {
+        u64::MAX
+    }
 
     /// Each tree's size at a canonical block that is not below the floor.
     fn sizes(&self, block: BlockNumber) -> Vec<u64>;
@@ -39,6 +45,11 @@ pub trait Chain {
     /// Whether some server is copying the state. It may be no member yet, and will need the layers
     /// of all the blocks that come meanwhile.
     fn is_being_copied(&self) -> bool {
+        false
+    }
+
+    /// Whether that copy gets further, and every server has room to wait for it.
+    fn has_an_advancing_copy(&self) -> bool {
         false
     }
 

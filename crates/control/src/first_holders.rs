@@ -3,6 +3,8 @@
 use crate::chain::{Chain, leaf_bytes};
 use crate::heartbeat::Capacity;
 use crate::map::{Map, Site};
+use crate::overdue::FloorHistory;
+use crate::pile::Pile;
 use crate::plan::deal;
 use crate::settings::Settings;
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, Genesis, Result, ServerId, TreeId};
@@ -104,12 +106,12 @@ impl Chain for OneBlock<'_> {
         self.block
     }
 
-    fn overdue(&self) -> BlockNumber {
-        self.block
+    fn pile(&self) -> Pile {
+        Pile::default()
     }
 
-    fn half_due(&self) -> BlockNumber {
-        self.block
+    fn floor_history(&self) -> FloorHistory {
+        FloorHistory::default()
     }
 
     fn sizes(&self, _: BlockNumber) -> Vec<u64> {

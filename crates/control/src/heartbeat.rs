@@ -3,6 +3,7 @@
 use crate::growth::Growth;
 use crate::map::{Site, Version};
 use crate::migration::{Migration, Share};
+use crate::pile::Load;
 use forkwood_trees::{BlockNumber, ExtentId, ExtentLevel, ServerId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,8 @@ pub struct ForkServerReport {
     pub share: Option<Share>,
     /// From its config.
     pub migration: Option<Migration>,
+    /// Its budget for pins, by which it also refuses blocks.
+    pub budget: Load,
 }
 
 /// What a holder has, and has room for.

@@ -16,7 +16,10 @@
 
 // Lowest first.
 mod limit;
+mod pile;
 mod settings;
+
+mod overdue;
 
 mod chain;
 mod migration;
@@ -53,6 +56,8 @@ pub use limit::{Limit, LimitValues};
 pub use map::{CopyId, Floor, Holder, Holding, Map, Site, Stage, Version};
 pub use migration::{Migration, Share};
 pub use orders::{Fetch, Orders};
+pub use overdue::FloorHistory;
+pub use pile::{Folder, Full, IndexedKeys, KeyBudget, Load, Pile};
 pub use plan::deal;
 pub use settings::{Chosen, Setting, Settings};
 pub use situation::Situation;

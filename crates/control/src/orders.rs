@@ -3,7 +3,7 @@
 use crate::heartbeat::Have;
 use crate::map::{Floor, Holder, Stage, Version};
 use crate::situation::Situation;
-use forkwood_trees::{ExtentId, ServerId, TreeId};
+use forkwood_trees::{BlockNumber, ExtentId, ServerId, TreeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,11 +62,11 @@ impl Orders {
 impl Situation<'_> {
     /// The orders of every holder in the map.
     pub fn orders(self) -> BTreeMap<ServerId, Orders> {
-        let floor = self.map.floor;
+        let (floor, half_due) = (self.map.floor, self.overdue().half);
         let blank = |id, it: &Holder| Orders {
             version: it.version,
             floor,
-            has_slack: self.has_slack(id),
+            has_slack: self.has_slack(id, half_due),
             release: vec![],
             fetch: vec![],
         };
@@ -92,9 +92,9 @@ impl Situation<'_> {
     }
 
     /// It goes by the holder's own extents, so one that is dead or slow hurries no other.
-    fn has_slack(self, holder: ServerId) -> bool {
+    fn has_slack(self, holder: ServerId, half_due: BlockNumber) -> bool {
         let extents = self.report(holder).into_iter().flat_map(|it| it.extents.values());
         let reached = extents.filter_map(|have| have.reached()).min();
-        self.chain.half_due() <= reached.unwrap_or(self.map.floor.drop_to)
+        half_due <= reached.unwrap_or(self.map.floor.drop_to)
     }
 }

@@ -4,6 +4,8 @@ use crate::chain::Chain;
 use crate::heartbeat::{Have, Heartbeat, Heartbeats, HolderReport};
 use crate::map::{Holding, Map, Stage};
 use crate::migration::Migration;
+use crate::overdue::Overdue;
+use crate::pile::Load;
 use forkwood_trees::{BlockNumber, ExtentId, ServerId, TreeId};
 use std::collections::BTreeSet;
 
@@ -88,6 +90,31 @@ impl<'a> Situation<'a> {
         let of = |id| self.heartbeats.last(id)?.fork_server?.migration;
         let found = self.chain.fork_servers().into_iter().find_map(of)?;
         (!self.map.is_spread()).then(|| found.yielding_to(self.map.settings, self.chain.chosen()))
+    }
+
+    /// How far the floor must rise, whichever single server would keep it back.
+    pub(crate) fn overdue(self) -> Overdue {
+        let (chain, budget) = (self.chain, self.least_budget());
+        let bytes = if chain.has_an_advancing_copy() { u64::MAX } else { budget.bytes };
+        let budget = Load { bytes: bytes.min(chain.spare_bytes()), ..budget };
+        // A copy that the deadline passed would be followed by another, which takes as long.
+        let due = chain.floor_history().overdue(&chain.pile(), budget, !chain.is_being_copied());
+        let [half, pins, holders] =
+            [due.half, due.pins, due.holders].map(|block| block.min(chain.oldest()));
+        Overdue { half, pins, holders }
+    }
+
+    /// The floor is one for all, so it keeps to every budget by which some server refuses blocks.
+    /// A follower refuses only for its keys.
+    fn least_budget(self) -> Load {
+        let voters = self.chain.voter_sets().concat();
+        let living = self.chain.fork_servers().into_iter().filter(|&id| !self.is_dead(id));
+        let budgets = living.filter_map(|id| {
+            let budget = self.heartbeats.last(id)?.fork_server?.budget;
+            let of_keys = Load { keys: budget.keys, ..Load::UNLIMITED };
+            Some(if voters.contains(&id) { budget } else { of_keys })
+        });
+        budgets.fold(Load::UNLIMITED, Load::least)
     }
 
     /// The extents that have leaves at a block.

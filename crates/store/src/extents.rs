@@ -1,12 +1,12 @@
 //! A store whose folded leaves are kept by holders, in extents. It decides nothing about them.
 
 use crate::Store;
+use forkwood_control::{Load, Pile};
 use forkwood_sched as sched;
 use forkwood_spread::Route;
 use forkwood_state::base::{Cut, Floor};
-use forkwood_state::layer::Layer;
 use forkwood_trees::{BlockNumber, Code, ExtentLevel, Result};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// What a store needs of the [`Floor`]. Both blocks are final, also after a crash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,38 +62,19 @@ impl Store {
         FloorNeeds { pinned: base.started(), synced, has_base: !base.held_parts().is_empty() }
     }
 
-    /// The final block up to which layers must go, if the rest are to fit the budget for pins, and
-    /// to take no more than the disk has to spare.
-    pub fn over_pin_budget(&self) -> BlockNumber {
-        self.over_share_of_pin_budget(1, true)
+    /// The layers that it keeps up to the window's oldest block.
+    pub fn pile(&self) -> Pile {
+        self.inner.pile()
     }
 
-    /// [`Store::over_pin_budget`] for half of the budget and of the spare room.
-    pub fn over_half_pin_budget(&self) -> BlockNumber {
-        self.over_share_of_pin_budget(2, true)
+    /// What pins may keep of those.
+    pub fn pin_budget(&self) -> Load {
+        self.inner.pin_budget()
     }
 
-    /// [`Store::over_pin_budget`], if the layers may take all the disk that there is to spare.
-    pub fn over_budget_for_a_copy(&self) -> BlockNumber {
-        self.over_share_of_pin_budget(1, false)
-    }
-
-    fn over_share_of_pin_budget(&self, shares: u64, counts_bytes: bool) -> BlockNumber {
-        let chain = self.inner.chain.read();
-        let kept = self.inner.layers_through(&chain, chain.oldest().number);
-        drop(chain);
-        let from = |block| &kept[kept.partition_point(|layer| layer.number() < block)..];
-        let spare_bytes = self.inner.forest.drafts.spare_bytes.load(Relaxed) / shares;
-        let is_too_much = |layers: &[Arc<Layer>]| {
-            let [bytes, keys, files] =
-                self.inner.budgets_used_by(layers).map(|(used, most, _)| used > most / shares);
-            (counts_bytes && bytes)
-                || keys
-                || files
-                || layers.iter().map(|layer| layer.disk_bytes()).sum::<u64>() > spare_bytes
-        };
-        let over = kept.partition_point(|layer| is_too_much(from(layer.number())));
-        kept[..over].last().map_or(BlockNumber(0), |layer| layer.number())
+    /// What [`Store::limit_to_spare_room`] has last said.
+    pub fn spare_bytes(&self) -> u64 {
+        self.inner.forest.drafts.spare_bytes.load(Relaxed)
     }
 
     /// Deletes the store's own folded leaves, and reads them from the holders from now on. Only a pin

@@ -1,6 +1,7 @@
 //! How soon the window outgrows a budget, if blocks stay like the newest.
 
 use crate::Store;
+use forkwood_control::IndexedKeys;
 use forkwood_state::layer::Layer;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -30,7 +31,7 @@ impl NewestSteps {
 /// The layers' use of something, such as disk or keys.
 #[derive(Clone, Copy, Debug)]
 pub struct Outlook {
-    /// By all the layers.
+    /// By all the layers that count.
     pub used: u64,
     /// By each of the newest.
     pub each: u64,
@@ -59,8 +60,25 @@ impl Outlook {
 }
 
 impl Store {
-    /// Of the keys that are indexed in memory, and of the blocks' bytes on disk.
+    /// [`Store::window_keys`], by what frees them.
+    pub fn indexed_keys(&self) -> IndexedKeys {
+        let (chain, set) = (self.inner.chain.read(), self.inner.forest.layer_set.load());
+        let (oldest, mut keys) = (chain.oldest().number, IndexedKeys::default());
+        for layer in set.layers.values() {
+            // The chain may have left a block that was just folded to its index.
+            let count = match chain.is_canonical(layer.number()) || layer.number() <= set.folded {
+                true if layer.number() > oldest => &mut keys.window,
+                true => &mut keys.piled,
+                false => &mut keys.dropped,
+            };
+            *count += layer.all_keys();
+        }
+        keys
+    }
+
+    /// Of the window's keys, and of the blocks' bytes on disk.
     pub fn outlooks(&self) -> [Outlook; 2] {
+        let window_keys = self.indexed_keys().window;
         let (chain, set) = (self.inner.chain.read(), self.inner.forest.layer_set.load());
         let newest = chain.lineage(chain.tip().number).take(NEWEST_BLOCKS);
         let newest = Vec::from_iter(newest.filter_map(|it| set.layers.get(&it.number)));
@@ -76,7 +94,13 @@ impl Store {
         // A block's steps are kept as its order, and in the log.
         let steps_bytes = self.inner.newest_steps.mean_bytes();
         let disk = Outlook { beside: steps_bytes, lasting: steps_bytes, ..disk };
-        [of(set.layers.all_keys(), Layer::all_keys), disk]
+        // The oldest block's keys make way for the next one's.
+        let keys = Outlook {
+            layers: chain.count_canonical_after(chain.oldest().number) as u64,
+            history_blocks: disk.history_blocks.saturating_sub(1),
+            ..of(window_keys, Layer::all_keys)
+        };
+        [keys, disk]
     }
 }
 

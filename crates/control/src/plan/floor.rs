@@ -1,11 +1,12 @@
 //! Raises the floor.
 //!
 //! Majorities bound it for as long as it takes, which keeps every saved block. A single server
-//! bounds it only up to [`Chain::overdue`](crate::Chain::overdue), so none can stall pruning.
+//! bounds it only until layers are [`Overdue`], so none can stall pruning.
 
 use crate::entry::Change;
 use crate::heartbeat::ForkServerReport;
 use crate::map::{Floor, Stage};
+use crate::overdue::Overdue;
 use crate::situation::Situation;
 use forkwood_trees::{BlockNumber, ExtentId, ServerId};
 
@@ -20,21 +21,25 @@ pub(super) fn raise(now: Situation) -> Vec<Change> {
     if now.map.holders.is_empty() {
         return Vec::new();
     }
-    let quorum = quorum(now);
-    let fold_to = fold_to(now, quorum);
-    let drop_to = drop_to(now, quorum, fold_to);
+    let overdue = now.overdue();
+    let quorum = quorum(now, overdue);
+    let fold_to = fold_to(now, overdue, quorum);
+    let drop_to = drop_to(now, overdue, quorum, fold_to);
     assert!(drop_to <= fold_to, "layers would go before they are folded");
     let floor = Floor { fold_to, drop_to, quorum: quorum as u8 };
     Vec::from_iter((floor != now.map.floor).then_some(Change::Floor(floor)))
 }
 
 /// It rises only with the copies that exist, or else asking for more would halt the chain.
-fn quorum(now: Situation) -> usize {
+fn quorum(now: Situation, overdue: Overdue) -> usize {
     let copies = usize::from(now.map.settings.copies);
     let extents = now.extents_at(now.map.floor.fold_to).into_iter();
     let fewest = extents.map(|extent| now.lasting(extent).count()).min().unwrap_or(0);
     if !now.map.is_spread()
-        && (fewest < copies || needs_old_parts(now) || needs_a_zone(now) || lacks_layers(now))
+        && (fewest < copies
+            || needs_old_parts(now, overdue)
+            || needs_a_zone(now)
+            || lacks_layers(now))
     {
         return 0;
     }
@@ -56,10 +61,10 @@ fn lacks_layers(now: Situation) -> bool {
 }
 
 /// Whether a pin from before the first floor still reads other servers' parts, and is not overdue.
-fn needs_old_parts(now: Situation) -> bool {
+fn needs_old_parts(now: Situation, overdue: Overdue) -> bool {
     let from = now.map.floor.fold_to;
     let mut pins = fork_servers_need(now, from, |it| it.pinned);
-    now.is_in_parts() && now.chain.overdue() < from && pins.any(|pinned| pinned < from)
+    now.is_in_parts() && overdue.pins < from && pins.any(|pinned| pinned < from)
 }
 
 fn fewest_ready(now: Situation, block: BlockNumber) -> Option<usize> {
@@ -72,24 +77,35 @@ fn folds(now: Situation, extent: ExtentId) -> impl Iterator<Item = BlockNumber> 
     kept.filter_map(move |it| now.folded(extent, it))
 }
 
-fn fold_to(now: Situation, quorum: usize) -> BlockNumber {
+fn fold_to(now: Situation, overdue: Overdue, quorum: usize) -> BlockNumber {
     // Holders are past the floor only after a restore from a survivor that lagged.
     let folds = now.map.all_holdings().filter_map(|(extent, it)| now.folded(extent, it));
     let from = folds.fold(now.map.floor.fold_to, Ord::max);
-    let unpinned = wait_for(now, from, fork_servers_need(now, from, |it| it.pinned));
+    let unpinned =
+        wait_for(now, from.max(overdue.pins), fork_servers_need(now, from, |it| it.pinned));
     let saved = now.chain.voter_sets().into_iter().map(|voters| {
         let synced = voters.iter().filter_map(|&id| Some(fork_server(now, id)?.synced));
         reached_by(majority(voters.len()), synced).unwrap_or(from)
     });
     let to = saved.fold(unpinned, Ord::min);
     // A base that has restarted may lend only a later block, and its takers wait for that.
-    let is_due = quorum == 0 || to.0 >= from.0 + BATCH_BLOCKS || now.chain.overdue() > from;
-    // A read searches every extent that has leaves at this block.
-    let is_held = || fewest_ready(now, to).is_none_or(|fewest| fewest >= quorum);
-    if to > from && is_due && is_held() { to } else { from }
+    let is_due = quorum == 0 || to.0 >= from.0 + BATCH_BLOCKS || overdue.half > from;
+    if to > from && is_due { newest_held(now, quorum, to).max(from) } else { from }
 }
 
-fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
+/// The newest block up to `last` whose extents all have a quorum, since a read searches them all.
+fn newest_held(now: Situation, quorum: usize, last: BlockNumber) -> BlockNumber {
+    let is_held = |block| fewest_ready(now, block).is_none_or(|fewest| fewest >= quorum);
+    if is_held(last) {
+        return last;
+    }
+    let mut blocks = Vec::from_iter(now.chain.pile().0.into_iter().map(|(block, _)| block));
+    blocks.retain(|&block| now.map.floor.fold_to < block && block < last);
+    // Trees only grow along them.
+    blocks[..blocks.partition_point(|&block| is_held(block))].last().copied().unwrap_or_default()
+}
+
+fn drop_to(now: Situation, overdue: Overdue, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
     let from = now.map.floor.drop_to;
     let holders_need = now.map.all_holdings().filter_map(|(extent, holding)| {
         let is_wanted = holding.stage == Stage::Serving || holding.copy.is_some();
@@ -100,10 +116,12 @@ fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
         let reached = word.map_or(Some(from), |it| it.extents.get(&extent)?.reached())?;
         (!is_passed(now, holding.holder, reached)).then_some(reached)
     });
-    let needs = fork_servers_need(now, from, |it| it.synced).chain(holders_need);
     let has_unknown_needs = now.chain.is_being_copied() || now.awaits_old_holders();
-    let needs = needs.chain(has_unknown_needs.then_some(from));
-    let to = wait_for(now, from, needs).min(fold_to);
+    let others_need =
+        fork_servers_need(now, from, |it| it.synced).chain(has_unknown_needs.then_some(from));
+    let to = wait_for(now, from.max(overdue.pins), others_need)
+        .min(wait_for(now, from.max(overdue.holders), holders_need))
+        .min(fold_to);
     if quorum == 0 {
         // A holder's first fetch needs the time to be reported.
         return to.min(now.map.floor.fold_to);
@@ -113,15 +131,14 @@ fn drop_to(now: Situation, quorum: usize, fold_to: BlockNumber) -> BlockNumber {
     saved.fold(to, Ord::min)
 }
 
-/// How far a number that stands at `from` may rise, if servers need it to stay at these blocks.
-/// A need below it keeps it where it is: that report is old, or tells only of the oldest pin.
+/// How far a number may rise that is to be `at_least` this, if servers need it to stay at these blocks.
+/// A need below it keeps it there: that report is old, or tells only of the oldest pin.
 fn wait_for(
     now: Situation,
-    from: BlockNumber,
+    at_least: BlockNumber,
     needs: impl Iterator<Item = BlockNumber>,
 ) -> BlockNumber {
-    let least = needs.fold(now.chain.oldest(), Ord::min);
-    least.max(now.chain.overdue()).max(from)
+    needs.fold(now.chain.oldest(), Ord::min).max(at_least)
 }
 
 /// Whether a server says now that it lacks layers which have gone. It gains nothing by any waiting.

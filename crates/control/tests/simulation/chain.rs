@@ -1,9 +1,11 @@
 //! A chain at the peak load, and its fork servers.
 
-use crate::world::{MINUTE, STEP};
-use forkwood_control::{Chain, Floor, ForkServerReport, Map, Version};
+use crate::world::MINUTE;
+use forkwood_control::{
+    Chain, Floor, FloorHistory, Folder, ForkServerReport, Full, IndexedKeys, KeyBudget, Load, Map,
+    Pile, Version,
+};
 use forkwood_trees::{BlockNumber, ServerId, TreeId};
-use std::collections::VecDeque;
 
 pub const VOTERS: usize = 5;
 pub const WINDOW: u64 = 256;
@@ -19,8 +21,10 @@ pub struct SimChain {
     first_leaves: u64,
     pub tip: u64,
     pub oldest: u64,
-    /// `oldest` at each step of the last `PIN_DEADLINE`.
-    history: VecDeque<u64>,
+    history: FloorHistory,
+    drop_to: u64,
+    /// The keys of the blocks in turn. Each takes a byte of disk.
+    pub block_keys: Vec<u64>,
     /// From server 1, the voters first.
     pub servers: Vec<ForkServer>,
 }
@@ -34,6 +38,8 @@ pub struct ForkServer {
     pub pinned_until: u64,
     /// Without this it votes and sends heartbeats, but its store takes nothing.
     pub applies: bool,
+    /// How many keys its window may have.
+    pub window_keys: u64,
 }
 
 impl SimChain {
@@ -47,11 +53,26 @@ impl SimChain {
             has_base: true,
             share: None,
             migration: None,
+            budget: Load { layers: BUDGET, ..Load::UNLIMITED },
         };
-        let server =
-            ForkServer { report, down_until: 0, hung_until: 0, pinned_until: 0, applies: true };
+        let server = ForkServer {
+            report,
+            down_until: 0,
+            hung_until: 0,
+            pinned_until: 0,
+            applies: true,
+            window_keys: u64::MAX,
+        };
         let servers = vec![server; fork_servers];
-        Self { first_leaves, tip: WINDOW, oldest: 0, history: [0].into(), servers }
+        Self {
+            first_leaves,
+            tip: WINDOW,
+            oldest: 0,
+            history: FloorHistory::default(),
+            drop_to: 0,
+            block_keys: vec![0],
+            servers,
+        }
     }
 
     pub fn voters(&self) -> &[ForkServer] {
@@ -61,6 +82,29 @@ impl SimChain {
     pub fn has_majority(&self, now: u64) -> bool {
         let working = self.voters().iter().filter(|it| it.down_until.max(it.hung_until) <= now);
         working.count() > self.voters().len() / 2
+    }
+
+    fn keys(&self, block: u64) -> u64 {
+        self.block_keys[block as usize % self.block_keys.len()]
+    }
+
+    /// Whether the layers refuse the next block, at a voter or at the server that it comes to.
+    pub fn is_refused(&self, now: u64) -> bool {
+        let pile = self.pile();
+        let keys = IndexedKeys {
+            window: (self.oldest + 1..=self.tip).map(|block| self.keys(block)).sum(),
+            dropped: 0,
+            piled: pile.0.iter().map(|(_, load)| load.keys).sum(),
+        };
+        let refuses = |(at, server): (usize, &ForkServer)| {
+            let (budget, window) = (server.report.budget, server.window_keys);
+            let for_keys = KeyBudget { window, with_dropped: window, pins: budget.keys };
+            let full = keys.refusal(self.keys(self.tip + 1), for_keys);
+            assert!(full.is_none_or(|it| it == Full::Pile), "a window that fits is refused");
+            full.is_some()
+                || at < VOTERS && pile.refusal(budget, Folder::Holders, BlockNumber(0)).is_some()
+        };
+        self.servers.iter().enumerate().filter(|(_, it)| it.down_until <= now).any(refuses)
     }
 
     /// Returns whether the block was taken.
@@ -74,10 +118,8 @@ impl SimChain {
     pub fn step(&mut self, now: u64, map: &Map) {
         let floor = map.floor;
         self.oldest = self.oldest.max(floor.fold_to.0);
-        self.history.push_back(self.oldest);
-        if self.history.len() as u64 > PIN_DEADLINE / STEP {
-            self.history.pop_front();
-        }
+        self.drop_to = floor.drop_to.0;
+        self.history.note(now, PIN_DEADLINE, [BlockNumber(self.oldest), floor.fold_to]);
         let working = self.servers.iter_mut().filter(|it| it.down_until.max(it.hung_until) <= now);
         for server in working.filter(|it| it.applies) {
             let (report, oldest) = (&mut server.report, BlockNumber(self.oldest));
@@ -98,13 +140,14 @@ impl Chain for SimChain {
         BlockNumber(self.oldest)
     }
 
-    fn overdue(&self) -> BlockNumber {
-        BlockNumber(self.history[0].max(self.oldest.saturating_sub(BUDGET)))
+    fn pile(&self) -> Pile {
+        let load = |keys| Load { bytes: keys, keys, layers: 1 };
+        let blocks = self.drop_to + 1..=self.oldest;
+        Pile(blocks.map(|block| (BlockNumber(block), load(self.keys(block)))).collect())
     }
 
-    fn half_due(&self) -> BlockNumber {
-        let midway = self.history.len().saturating_sub((PIN_DEADLINE / STEP / 2) as usize);
-        BlockNumber(self.history[midway].max(self.oldest.saturating_sub(BUDGET / 2)))
+    fn floor_history(&self) -> FloorHistory {
+        self.history.clone()
     }
 
     fn sizes(&self, block: BlockNumber) -> Vec<u64> {

@@ -18,6 +18,8 @@ pub struct Checks {
     pub retired: BTreeSet<ServerId>,
     /// For how long a leader and a quorum of each extent have worked.
     sound_ms: u64,
+    /// For each block that was the oldest, how far holders were told to fold meanwhile.
+    told: BTreeMap<u64, u64>,
     /// A restore has put the floor back from this block, to which holders may have folded.
     pub restored_from: BlockNumber,
 }
@@ -109,8 +111,19 @@ impl World {
             && !self.map.holders.is_empty()
             && self.extents_at(self.chain.oldest()).all(|it| working.of(it) >= quorum);
         self.checks.sound_ms = if is_sound { self.checks.sound_ms + STEP } else { 0 };
+        let (oldest, Floor { fold_to, drop_to, .. }) = (self.chain.oldest, self.map.floor);
+        self.checks.told.split_off(&oldest);
+        self.checks.told.insert(oldest, fold_to.0);
         if self.checks.sound_ms > 3 * MINUTE {
-            assert!(self.layers() <= BUDGET + 8, "{} layers are kept at {now}", self.layers());
+            assert!(oldest - fold_to.0 <= BUDGET + 8, "folding stands at {fold_to} at {now}");
+            // A holder's budget counts from when it was told.
+            let told = self.checks.told.range(..=oldest.saturating_sub(BUDGET + 8)).next_back();
+            let is_in_time = told.is_none_or(|(_, told)| drop_to.0 >= *told);
+            let layers = self.layers();
+            assert!(
+                is_in_time && layers <= BUDGET * 7 / 4 + 8,
+                "{layers} layers are kept at {now}"
+            );
         }
     }
 

@@ -1,5 +1,6 @@
 //! Drives the planner with simulated servers, each of which is a few numbers.
 
+mod budgets;
 mod chain;
 mod checks;
 mod growing;

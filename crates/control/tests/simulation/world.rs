@@ -67,7 +67,7 @@ impl Layout {
 }
 
 enum Message {
-    Heartbeat(ServerId, Heartbeat),
+    Heartbeat(ServerId, Box<Heartbeat>),
     Orders(ServerId, Orders),
     Entry(Entry),
 }
@@ -222,7 +222,9 @@ impl World {
         let now = self.now;
         if self.has_builders && now.is_multiple_of(SLOT) {
             let floor = (!self.map.holders.is_empty()).then_some(self.map.floor);
-            self.refused_commits += u64::from(!self.chain.commit(floor));
+            self.refused_commits += u64::from(
+                floor.is_some() && self.chain.is_refused(now) || !self.chain.commit(floor),
+            );
         }
         self.heartbeats.tick(STEP);
         self.heartbeats.note_sizes(self.chain.sizes(self.chain.tip()));
@@ -231,7 +233,7 @@ impl World {
             let server = self.chain.servers.get(id.0 as usize - 1).map(|it| it.down_until);
             let down_until = server.max(self.holders.get(&id).map(|it| it.down_until));
             if down_until.is_some_and(|until| until <= now) {
-                self.send(Message::Heartbeat(id, self.heartbeat(id)));
+                self.send(Message::Heartbeat(id, self.heartbeat(id).into()));
             }
         }
         let due = Vec::from_iter(self.in_flight.extract_if(.., |(at, _)| *at <= now));
@@ -254,7 +256,7 @@ impl World {
 
     fn deliver(&mut self, message: Message) {
         match message {
-            Message::Heartbeat(id, heartbeat) => self.heartbeats.hear(id, heartbeat),
+            Message::Heartbeat(id, heartbeat) => self.heartbeats.hear(id, *heartbeat),
             Message::Orders(id, orders) if self.holders[&id].works(self.now) => {
                 self.holder(id).take(orders);
             }

@@ -1,10 +1,10 @@
 //! What a fork server keeps in order to plan for the holders, should it lead.
 
 use crate::peer::{Briefing, HolderFigures, LOG_HOLD};
-use forkwood_control::{Heartbeats, Roll, Silence};
+use forkwood_control::{FloorHistory, Heartbeats, Roll, Silence};
 use forkwood_trees::{BlockNumber, ServerId};
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -19,10 +19,7 @@ pub struct Oversight {
     pub briefings: BTreeMap<ServerId, Briefing>,
     /// The holders that did not answer then.
     pub silence: Silence,
-    /// The window's oldest block as it was one deadline for pins ago.
-    pub expired: BlockNumber,
-    /// The same, half a deadline ago.
-    pub half_expired: BlockNumber,
+    pub floor_history: FloorHistory,
     /// The newest canonical block that a holder has folded before the window reached it.
     pub folded_early: BlockNumber,
     /// When a server that copies the state last asked for the log to be kept.
@@ -31,8 +28,8 @@ pub struct Oversight {
     pub copy_advanced_at: Option<Instant>,
     /// When a mirror last asked, for which only the log is kept and no fold waits.
     pub mirror_copied_at: Option<Instant>,
-    /// Each oldest block that there has been since, and from when.
-    windows: VecDeque<(Instant, BlockNumber)>,
+    /// When the floor's history began.
+    first_noted_at: Option<Instant>,
 }
 
 impl Oversight {
@@ -57,17 +54,10 @@ impl Oversight {
         self.copied_at.max(self.mirror_copied_at).is_some_and(|at| at.elapsed() < LOG_HOLD)
     }
 
-    pub fn note_window(&mut self, oldest: BlockNumber, pin_deadline: Duration) {
-        if self.windows.back().map_or(self.expired, |(_, block)| *block) < oldest {
-            self.windows.push_back((Instant::now(), oldest));
-        }
-        while let Some((_, block)) =
-            self.windows.pop_front_if(|(at, _)| at.elapsed() > pin_deadline)
-        {
-            self.expired = block;
-        }
-        let aged = self.windows.iter().rfind(|(at, _)| at.elapsed() > pin_deadline / 2);
-        self.half_expired = aged.map_or(self.expired, |(_, block)| *block);
+    pub fn note_floor(&mut self, oldest: BlockNumber, fold_to: BlockNumber, deadline: Duration) {
+        let now = self.first_noted_at.get_or_insert_with(Instant::now).elapsed();
+        let [now_ms, deadline_ms] = [now, deadline].map(|time| time.as_millis() as u64);
+        self.floor_history.note(now_ms, deadline_ms, [oldest, fold_to]);
     }
 }
 

@@ -161,6 +161,24 @@ async fn so_is_a_full_voter() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pin_on_a_large_leader_holds_the_floor_only_within_the_least_budget_of_a_voter() {
+    let small_but_one = |it: &mut ReplicaConfig| {
+        it.store.pin_budget_layers = if it.id == VOTER { 1000 } else { 4 };
+    };
+    let cluster = Cluster::founded(3, 0, small_but_one).await;
+    cluster.start_all(1..=3).await;
+    let small = Entry::SetLevel(ExtentLevel::MIN);
+    cluster.replica(VOTER).change_map(AttemptId(1), small).await.unwrap();
+    cluster.admin(VOTER, AdminCommand::HandOver { to: Some(VOTER) }).await.unwrap();
+    commit(&cluster, 2 * HISTORY_BLOCKS).await;
+    let _holders = spread(&cluster).await;
+    let store = cluster.current(VOTER).await;
+    let _pin = store.snapshot(store.tip().number).unwrap();
+    commit(&cluster, HISTORY_BLOCKS + 16).await;
+    until_folded_but_for(&cluster, 7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_was_passed_over_waits_for_no_repair_before_it_copies() {
     let (cluster, disk, _holders) = founded(|it| it.store.pin_budget_layers = 2).await;
     // The second block's keys fall between the first's, so it takes those leaves to work it out.

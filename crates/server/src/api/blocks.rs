@@ -4,6 +4,7 @@ use crate::{
     admission::{Class, Holder, Permit, Use},
     state::{node::Node, window::ORDINARY_LEAVES},
 };
+use forkwood_control::{Full, KeyBudget};
 use forkwood_store::{ChangeCounts, WINDOW_KEY_BYTES};
 use forkwood_trees::{Code, Result};
 use std::{sync::Arc, time::Duration};
@@ -33,17 +34,29 @@ impl Node {
             )));
         }
         let store = self.replica.store()?;
-        let keys = store.window_keys() + counts.new_leaves;
-        if self.most_window_keys(&store, counts.new_leaves).is_some_and(|most| keys > most) {
-            let fits_ordinary = keys * WINDOW_KEY_BYTES <= sizes.ordinary_window_bytes;
-            let most_leaves =
-                if fits_ordinary { ORDINARY_LEAVES } else { self.always_taken(&store) };
-            return Err(Code::Overloaded.because(format!(
-                "the window's keys fill `window_budget_bytes`, so a block may have at most \
-                 {most_leaves} new leaves"
-            )));
+        let Some(window) = self.most_window_keys(&store, counts.new_leaves) else { return Ok(()) };
+        // Sorting the keys by what frees them takes a look at every layer.
+        if store.window_keys() + counts.new_leaves <= window {
+            return Ok(());
         }
-        Ok(())
+        let with_dropped = sizes.ordinary_window_bytes / WINDOW_KEY_BYTES;
+        let budget = KeyBudget { window, with_dropped, pins: store.pin_budget().keys };
+        let keys = store.indexed_keys();
+        let whose = match keys.refusal(counts.new_leaves, budget) {
+            None => return Ok(()),
+            Some(Full::Window) => "the window's keys",
+            Some(Full::Dropped) => "the keys of the window and of dropped blocks",
+            Some(Full::Pile) => {
+                let why = "the keys of layers that are being folded fill the memory; try again";
+                return Err(Code::Overloaded.because(why));
+            }
+        };
+        let ordinary = keys.refusal(ORDINARY_LEAVES, KeyBudget { window: with_dropped, ..budget });
+        let most_leaves = ordinary.map_or(ORDINARY_LEAVES, |_| self.always_taken(&store));
+        Err(Code::Overloaded.because(format!(
+            "{whose} fill `window_budget_bytes`, so a block may have at most {most_leaves} new \
+             leaves; raise that budget, or keep fewer blocks with `forkwood admin history`"
+        )))
     }
 }
 

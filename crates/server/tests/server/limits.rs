@@ -171,6 +171,26 @@ async fn a_window_that_is_full_of_keys_takes_only_ordinary_blocks_until_it_has_m
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn neither_a_pin_nor_a_rewind_keeps_blocks_out_of_a_window_that_fits() {
+    let limits = Limits { window_budget_bytes: Some(3 << 20), ..Limits::default() };
+    let cluster = Cluster::with_limits(1, limits).await;
+    let client = cluster.admin().await;
+    client.administer(forkwood_client::AdminCommand::SetHistoryBlocks(2)).await.unwrap();
+    let commit = async || {
+        let fork = client.fork(None).await.unwrap();
+        fork.write(notes(1..70_001)).await.unwrap();
+        fork.commit(vec![]).await.unwrap()
+    };
+    let pin = client.fork(None).await.unwrap();
+    commit().await;
+    let (kept, dropped) = (commit().await, commit().await);
+    client.rewind(dropped.number, kept.number).await.unwrap();
+    commit().await;
+    commit().await;
+    pin.write(notes(1..2)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn status_counts_down_to_the_block_that_the_window_refuses() {
     let limits = Limits { window_budget_bytes: Some(4 << 20), ..Limits::default() };
     let cluster = Cluster::with_limits(1, limits).await;

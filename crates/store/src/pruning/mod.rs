@@ -6,6 +6,7 @@ mod schedule;
 pub(crate) use pace::Pace;
 
 use crate::{Blocks, Inner};
+use forkwood_control::{Load, Pile};
 use forkwood_forks::block::Block;
 use forkwood_forks::trail::TrailedBlock;
 use forkwood_sched as sched;
@@ -100,8 +101,12 @@ impl Inner {
         waiting.0.take_if(|(block, _)| *block != newest);
         let (_, since) = waiting.0.get_or_insert((newest, Instant::now()));
         let is_disk_short = base.free_bytes().is_ok_and(|free| free < batch_bytes / 2);
-        let is_urgent =
-            since.elapsed() > schedule::IDLE_TIMEOUT || is_disk_short || self.is_fold_awaited();
+        // Their keys would soon refuse the blocks that the batch waits for.
+        let is_memory_short = load_of(due).keys > options.pin_budget_keys;
+        let is_urgent = since.elapsed() > schedule::IDLE_TIMEOUT
+            || is_disk_short
+            || is_memory_short
+            || self.is_fold_awaited();
         let full = schedule::full_batch(due.iter().map(|layer| layer.disk_bytes()), batch_bytes);
         full.unwrap_or(if is_urgent { due.len() } else { 0 })
     }
@@ -267,7 +272,7 @@ impl Inner {
             } else if pruned_at.elapsed() > options.budgets().pin_deadline {
                 format!("the deadline of {:?}", options.budgets().pin_deadline)
             } else if may_pass_budget
-                && let Some(budget) = self.budget_passed_by(&self.plan().pinned)
+                && let Some(budget) = load_of(&self.plan().pinned).passes(self.pin_budget())
             {
                 budget
             } else {
@@ -282,22 +287,22 @@ impl Inner {
         }
     }
 
-    /// The budget for pins that `layers` pass, if any.
-    pub(crate) fn budget_passed_by(&self, layers: &[Arc<Layer>]) -> Option<String> {
-        let passed = self.budgets_used_by(layers).into_iter().find(|(used, most, _)| used > most);
-        passed.map(|(_, budget, unit)| format!("the budget of {budget} {unit}"))
+    pub(crate) fn pin_budget(&self) -> Load {
+        let options = &self.forest.options;
+        let (keys, layers) = (options.pin_budget_keys, options.pin_budget_layers);
+        Load { bytes: options.budgets().pin_budget_bytes, keys, layers }
     }
 
-    /// For each budget for pins: what `layers` use of it, its size and its unit.
-    pub(crate) fn budgets_used_by(&self, layers: &[Arc<Layer>]) -> [(u64, u64, &'static str); 3] {
-        let options = &self.forest.options;
-        let used = |of: fn(&Layer) -> u64| layers.iter().map(|layer| of(layer)).sum::<u64>();
-        [
-            (used(Layer::disk_bytes), options.budgets().pin_budget_bytes, "bytes"),
-            (used(Layer::all_keys), options.pin_budget_keys, "keys"),
-            (layers.len() as u64, options.pin_budget_layers, "layers"),
-        ]
+    pub(crate) fn pile(&self) -> Pile {
+        let chain = self.chain.read();
+        let layers = self.layers_through(&chain, chain.oldest().number);
+        Pile(layers.chunks(1).map(|layer| (layer[0].number(), load_of(layer))).collect())
     }
+}
+
+fn load_of(layers: &[Arc<Layer>]) -> Load {
+    let load = |it: &Arc<Layer>| Load { bytes: it.disk_bytes(), keys: it.all_keys(), layers: 1 };
+    layers.iter().map(load).sum()
 }
 
 fn live_pins(blocks: &Blocks) -> Vec<Arc<Block>> {

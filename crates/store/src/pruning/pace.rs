@@ -5,6 +5,7 @@
 
 use super::schedule;
 use crate::{Inner, Store};
+use forkwood_control::Folder;
 use forkwood_state::base::Base;
 use forkwood_trees::{BlockNumber, Code, Error, Result};
 use parking_lot::Mutex;
@@ -22,8 +23,6 @@ const MAX_SMALL_FOLDS_BEHIND: usize = 512;
 const FOLDS_PER_COMMIT: usize = 2;
 /// Commits wait while they owe this much, which is what one step of folding pays.
 const MAX_FOLDS_OWED: usize = Base::MAX_LAYERS_PER_FOLD;
-/// Backlogs and batches stay below this, so fewer layers than this never count as a pile.
-const MIN_PILE_LAYERS: u64 = 1024;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -123,27 +122,16 @@ impl Inner {
         }
     }
 
-    /// No single server holds the floor past the budget for pins. So at twice that, a majority fails to
-    /// fold, even if it answers. On a whole base only the kernel's limit on mappings is a reason.
     fn check_pile(&self) -> Result<()> {
         let (base, oldest) = (&self.forest.base, self.chain.read().oldest().number);
-        let kept = self.pace.kept_for_a_copy(oldest);
         let short_part = self.reader.extent_without_majority(base);
-        let pile = self.layers_through(&self.chain.read(), oldest);
-        let most = self.forest.options.pin_budget_layers.saturating_mul(2).max(MIN_PILE_LAYERS);
-        let passed = match short_part {
-            Some(_) if pile.len() > MAX_FOLDS_BEHIND => self.budget_passed_by(&pile),
-            None if base.floor().is_some() && pile.len() > 2 * MAX_FOLDS_BEHIND => {
-                let [_, (keys, most_keys, _), _] = self.budgets_used_by(&pile[..pile.len() / 2]);
-                let excused = pile.partition_point(|it| keys <= most_keys && it.number() <= kept);
-                let pile = &pile[excused..];
-                let passed = self.budget_passed_by(&pile[..pile.len() / 2]);
-                let passed = passed.filter(|_| pile.len() > 2 * MAX_FOLDS_BEHIND);
-                passed.filter(|_| !base.searches_alone()).map(|budget| format!("twice {budget}"))
-            }
-            _ => None,
+        let folder = match short_part {
+            Some(_) => Folder::TooFewHolders,
+            None if base.floor().is_some() && !base.searches_alone() => Folder::Holders,
+            None => Folder::Itself,
         };
-        let passed = passed.or((pile.len() as u64 > most).then(|| format!("the limit of {most}")));
+        let pile = self.pile();
+        let passed = pile.refusal(self.pin_budget(), folder, self.pace.kept_for_a_copy(oldest));
         let Some(budget) = passed else { return Ok(()) };
         let cause = match (short_part, self.failures.pruning.lock().clone()) {
             (Some(part), _) => format!(
@@ -156,7 +144,7 @@ impl Inner {
         };
         Err(Code::Storage.because(format!(
             "no blocks are taken while {} layers wait to be folded, which is over {budget}: {cause}",
-            pile.len()
+            pile.0.len()
         )))
     }
 }

@@ -6,7 +6,7 @@ use crate::{
     schema::position::Position,
     state::node::{Node, blocking},
 };
-use forkwood_control::{Chain, Chosen, Situation};
+use forkwood_control::{Chain, Chosen, FloorHistory, Pile, Situation};
 use forkwood_store::{ChainSummary, Store};
 use forkwood_trees::{BlockNumber, Error, Result, ServerId, TreeId};
 use std::{cell::OnceCell, time::Instant};
@@ -36,27 +36,20 @@ pub async fn consider<T: Send + 'static>(
     decide: impl FnOnce(Situation) -> T + Send + 'static,
 ) -> Result<T> {
     let (position, store) = (node.applier.position(), node.applier.store()?);
-    let (heartbeats, expired, is_being_copied, is_advancing) = {
+    let (heartbeats, history, is_being_copied, is_advancing) = {
         let oversight = node.oversight.lock();
-        let expired = [oversight.expired, oversight.half_expired];
         (
             oversight.heartbeats.clone(),
-            expired,
+            oversight.floor_history.clone(),
             oversight.is_being_copied(),
             oversight.has_an_advancing_copy(),
         )
     };
     blocking(move || {
         let (store, position) = (&store, &*position);
-        // A copy that the deadline passed would be followed by another, which takes as long.
-        let [expired, half_expired] = if is_being_copied { [BlockNumber(0); 2] } else { expired };
-        let over_budget =
-            if is_advancing { store.over_budget_for_a_copy() } else { store.over_pin_budget() };
-        let overdue = expired.max(over_budget);
-        let half_due = half_expired.max(store.over_half_pin_budget());
         let (summary, failure) = (store.chain(), OnceCell::new());
         let chain =
-            Applied { store, position, overdue, half_due, is_being_copied, summary, failure };
+            Applied { store, position, history, is_being_copied, is_advancing, summary, failure };
         let decided =
             decide(Situation { map: &position.map, heartbeats: &heartbeats, chain: &chain });
         chain.failure.into_inner().map_or(Ok(decided), Err)
@@ -68,9 +61,9 @@ struct Applied<'a> {
     store: &'a Store,
     position: &'a Position,
     summary: ChainSummary,
-    overdue: BlockNumber,
-    half_due: BlockNumber,
+    history: FloorHistory,
     is_being_copied: bool,
+    is_advancing: bool,
     /// A header could not be read, which voids whatever was decided.
     failure: OnceCell<Error>,
 }
@@ -84,12 +77,18 @@ impl Chain for Applied<'_> {
         self.summary.oldest.number
     }
 
-    fn overdue(&self) -> BlockNumber {
-        self.overdue.min(self.oldest())
+    fn pile(&self) -> Pile {
+        let mut pile = self.store.pile();
+        pile.0.retain(|(block, _)| *block <= self.oldest());
+        pile
     }
 
-    fn half_due(&self) -> BlockNumber {
-        self.half_due.min(self.oldest())
+    fn floor_history(&self) -> FloorHistory {
+        self.history.clone()
+    }
+
+    fn spare_bytes(&self) -> u64 {
+        self.store.spare_bytes()
     }
 
     fn sizes(&self, block: BlockNumber) -> Vec<u64> {
@@ -107,6 +106,10 @@ impl Chain for Applied<'_> {
 
     fn is_being_copied(&self) -> bool {
         self.is_being_copied
+    }
+
+    fn has_an_advancing_copy(&self) -> bool {
+        self.is_advancing
     }
 
     fn chosen(&self) -> Chosen {

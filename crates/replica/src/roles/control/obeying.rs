@@ -150,7 +150,8 @@ async fn obey_as_holder(node: &Node, holder: &Arc<HolderNode>, briefing: Briefin
 fn report(node: &Node, routed: Version) -> Result<ForkServerReport> {
     let store = node.applier.store()?;
     let oldest = store.chain().oldest.number;
-    node.oversight.lock().note_window(oldest, node.config.store.budgets().pin_deadline);
+    let fold_to = node.applier.position().map.floor.fold_to;
+    node.oversight.lock().note_floor(oldest, fold_to, node.config.store.budgets().pin_deadline);
     let FloorNeeds { pinned, synced, has_base } = store.floor_needs();
     let share = store.share().map(|(of, parts)| Share::new(of, &parts));
     Ok(ForkServerReport {
@@ -161,6 +162,7 @@ fn report(node: &Node, routed: Version) -> Result<ForkServerReport> {
         has_base,
         share,
         migration: node.config.migration,
+        budget: store.pin_budget(),
     })
 }
 

@@ -3,6 +3,7 @@
 use super::{BARE, READ, Site, WHOLE, extent, growing};
 use crate::history::{History, flip};
 use crate::net::eventually;
+use forkwood_control::Load;
 use forkwood_store::{Floor, Options, Store, back_up_state, copy_state};
 use forkwood_trees::{Answer, BlockNumber, Code, Field, Item, LeafIndex, Op, Read};
 use forkwood_trees::{ServerId, TreeId, Write};
@@ -302,11 +303,16 @@ async fn layers_are_overdue_past_the_budget_for_pins_or_the_spare_room() {
     }
     site.restart_with(BARE, Options { pin_budget_layers: 3, ..site.options(BARE) }).await;
     site.commit_to(12).await;
-    let overdue = |id: u64| site.stores[&id].over_pin_budget().0;
-    assert_eq!([overdue(BARE), overdue(WHOLE)], [7, 0]);
-    assert_eq!([BARE, WHOLE].map(|id| site.stores[&id].over_half_pin_budget().0), [9, 0]);
+    let overdue = |id: u64, quarters| {
+        let store = &site.stores[&id];
+        let budget = store.pin_budget();
+        let budget = Load { bytes: budget.bytes.min(store.spare_bytes()), ..budget };
+        store.pile().past(budget.quarters(quarters)).0
+    };
+    assert_eq!([BARE, WHOLE].map(|id| overdue(id, 4)), [7, 0]);
+    assert_eq!([BARE, WHOLE].map(|id| overdue(id, 2)), [9, 0]);
     site.stores[&WHOLE].limit_to_spare_room(1);
-    assert_eq!(overdue(WHOLE), 10);
+    assert_eq!(overdue(WHOLE, 4), 10);
     site.end().await;
 }
 
