@@ -181,10 +181,14 @@ impl<'a> DiskTree<'a> {
 
     pub(crate) fn home(&self, at: NodeAt) -> Result<Home<'_>> {
         let mut place = self.root;
-        let mut level = record::top_level(self.state.size);
+        let (mut level, mut serial) = (record::top_level(self.state.size), self.block.serial());
         while let Some(layer) = self.layer_set.holder(place).map_err(|e| self.fault(e.message))? {
             if level == at.level {
                 return Ok(Home::Layer(layer, place.ordinal));
+            }
+            if std::mem::replace(&mut serial, place.serial) != place.serial {
+                let ancestor = NodeAt { level, position: at.first_leaf() >> level };
+                self.of_layer(layer.check_arrival(self.layout.tree, place.ordinal, ancestor))?;
             }
             level -= 1;
             place = self.of_layer(layer.children(self.layout.tree, place.ordinal))?

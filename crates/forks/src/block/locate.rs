@@ -33,6 +33,8 @@ struct Step<'a> {
     ordinal: u32,
     level: u8,
     span: Range<usize>,
+    /// Whether a link of another layer has led here.
+    has_arrived: bool,
 }
 
 /// The search for one batch of stored nodes.
@@ -72,7 +74,12 @@ impl Block {
                 want_record(layer, &mut prefetch, tree, ordinal);
             }
             fetched = search.located.in_layers.len();
-            search.steps.iter().for_each(|s| s.layer.want_children(&mut prefetch, tree, s.ordinal));
+            for step in &search.steps {
+                step.layer.want_children(&mut prefetch, tree, step.ordinal);
+                if step.has_arrived {
+                    step.layer.want_node(&mut prefetch, tree, step.ordinal);
+                }
+            }
             forkwood_sched::wait_for_pages(prefetch).await?;
             if search.steps.is_empty() {
                 return Ok(search.located);
@@ -137,17 +144,23 @@ impl Search<'_, '_> {
         for together in from_latest_writers.chunk_by(|a, b| subtree(a.0) == subtree(b.0)) {
             let start = self.walking.len();
             self.walking.extend(together.iter().map(|(want, _)| want));
-            self.go_to(together[0].1, lowest, start..self.walking.len())?;
+            let place = together[0].1;
+            self.go_to(place.serial, place, lowest, start..self.walking.len())?;
         }
         let start = self.walking.len();
         from_root.sort_unstable_by_key(in_order);
         self.walking.extend(from_root);
-        self.go_to(block.root(self.tree), top, start..self.walking.len())
+        self.go_to(
+            block.header.number.serial(),
+            block.root(self.tree),
+            top,
+            start..self.walking.len(),
+        )
     }
 
     /// Takes the wants that have reached their nodes out of the steps.
     fn collect_arrivals(&mut self) {
-        self.steps.retain_mut(|Step { layer, ordinal, level, span }| {
+        self.steps.retain_mut(|Step { layer, ordinal, level, span, .. }| {
             while span.start < span.end && self.wants[self.walking[span.start]].level == *level {
                 self.located.in_layers.push((self.walking[span.start], layer, *ordinal));
                 span.start += 1;
@@ -157,24 +170,38 @@ impl Search<'_, '_> {
     }
 
     fn step_down(&mut self) -> Result<()> {
-        for Step { layer, ordinal, level, span } in std::mem::take(&mut self.steps) {
-            let level = level - 1;
+        for Step { layer, ordinal, level, span, has_arrived } in std::mem::take(&mut self.steps) {
+            if has_arrived {
+                let position = self.wants[self.walking[span.start]].first_leaf() >> level;
+                layer.check_arrival(self.tree, ordinal, NodeAt { level, position })?;
+            }
+            let (level, from) = (level - 1, layer.number().serial());
             let is_left = |&want: &usize| self.wants[want].first_leaf() >> level & 1 == 0;
             let middle = span.start + self.walking[span.clone()].partition_point(is_left);
             let [left, right] = layer.children(self.tree, ordinal)?;
-            self.go_to(left, level, span.start..middle)?;
-            self.go_to(right, level, middle..span.end)?;
+            self.go_to(from, left, level, span.start..middle)?;
+            self.go_to(from, right, level, middle..span.end)?;
         }
         Ok(())
     }
 
     /// Sends a span of the walking wants to the node at `place`, which is above or at them all.
-    fn go_to(&mut self, place: NodePointer, level: u8, span: Range<usize>) -> Result<()> {
+    /// `from` is the serial of the layer that names it.
+    fn go_to(
+        &mut self,
+        from: u32,
+        place: NodePointer,
+        level: u8,
+        span: Range<usize>,
+    ) -> Result<()> {
         if span.is_empty() {
             return Ok(());
         }
         match self.layer_set.holder(place)? {
-            Some(layer) => self.steps.push(Step { layer, ordinal: place.ordinal, level, span }),
+            Some(layer) => {
+                let (ordinal, has_arrived) = (place.ordinal, place.serial != from);
+                self.steps.push(Step { layer, ordinal, level, span, has_arrived })
+            }
             None if place == NodePointer::EMPTY => self.located.empty.extend(&self.walking[span]),
             None => self.located.in_base.extend_from_slice(&self.walking[span]),
         }

@@ -38,6 +38,8 @@ enum Progress<'a> {
         layer: &'a Layer,
         ordinal: u32,
         level: u8,
+        /// Whether a link of another layer has led here.
+        has_arrived: bool,
     },
 }
 
@@ -130,9 +132,12 @@ impl Block {
             for at in run.iter().map(|want| self.subtree(want)) {
                 searches.push(match self.start_for(&latest_writers, layer_set, top, at) {
                     Start::Base => Progress::InBase,
-                    Start::Root => Progress::at(layer_set, self.root(tree), top)?,
+                    Start::Root => {
+                        Progress::at(layer_set, self.header.number.serial(), self.root(tree), top)?
+                    }
                     Start::LatestWriter(place) => {
-                        Progress::at(layer_set, place, at.level.max(latest_writers.lowest()))?
+                        let level = at.level.max(latest_writers.lowest());
+                        Progress::at(layer_set, place.serial, place, level)?
                     }
                 });
             }
@@ -142,8 +147,11 @@ impl Block {
 
     /// Asks for the record or for the next link on the way to it. Returns whether it is found.
     fn want_next<T>(&self, prefetch: &mut Prefetch, want: &Want<T>, search: Progress) -> bool {
-        let Progress::InLayer { layer, ordinal, level } = search else { return true };
+        let Progress::InLayer { layer, ordinal, level, has_arrived } = search else { return true };
         let is_found = level == self.subtree(want).level;
+        if has_arrived && !is_found {
+            layer.want_node(prefetch, want.tree, ordinal);
+        }
         match want.record {
             _ if !is_found => layer.want_children(prefetch, want.tree, ordinal),
             Record::Node(_) => layer.want_node(prefetch, want.tree, ordinal),
@@ -160,9 +168,14 @@ impl Block {
     ) -> Result<Progress<'a>> {
         let at = self.subtree(want);
         match search {
-            Progress::InLayer { layer, ordinal, level } if level > at.level => {
+            Progress::InLayer { layer, ordinal, level, has_arrived } if level > at.level => {
+                if has_arrived {
+                    let ancestor = NodeAt { level, position: at.first_leaf() >> level };
+                    layer.check_arrival(want.tree, ordinal, ancestor)?;
+                }
                 let side = (at.first_leaf() >> (level - 1) & 1) as usize;
-                Progress::at(layer_set, layer.children(want.tree, ordinal)?[side], level - 1)
+                let child = layer.children(want.tree, ordinal)?[side];
+                Progress::at(layer_set, layer.number().serial(), child, level - 1)
             }
             _ => Ok(search),
         }
@@ -175,10 +188,12 @@ impl Block {
 }
 
 impl<'a> Progress<'a> {
+    /// `from` is the serial of the layer that names `place`.
     #[inline]
-    fn at(layer_set: &'a LayerSet, place: NodePointer, level: u8) -> Result<Self> {
+    fn at(layer_set: &'a LayerSet, from: u32, place: NodePointer, level: u8) -> Result<Self> {
+        let (ordinal, has_arrived) = (place.ordinal, place.serial != from);
         Ok(match layer_set.holder(place)? {
-            Some(layer) => Self::InLayer { layer, ordinal: place.ordinal, level },
+            Some(layer) => Self::InLayer { layer, ordinal, level, has_arrived },
             None if place == NodePointer::EMPTY => Self::Empty,
             None => Self::InBase,
         })

@@ -50,7 +50,7 @@ pub struct Forest {
 }
 
 impl Forest {
-    /// `layers` are in the order of their numbers.
+    /// `layers` are in the order of their numbers. Their links are mended first.
     pub fn new(
         genesis: Genesis,
         options: Options,
@@ -59,6 +59,8 @@ impl Forest {
         layers: &[Arc<Layer>],
     ) -> Result<Self> {
         let by_number = layers.iter().map(|layer| (layer.number(), layer.clone())).collect();
+        let layer_set = LayerSet { folded: base.folded(), layers: by_number };
+        layer_files.relink_maps(&layer_set)?;
         let latest_writers = |(tree, spec): (TreeId, &TreeSpec)| {
             let latest_writers =
                 LatestWriters::new(spec.kind, base.size(tree), options.shortcut_bytes);
@@ -71,7 +73,7 @@ impl Forest {
         let hash_cache_bytes = options.budgets().hash_cache_bytes;
         let forest = Self {
             latest_writers: trees.into_par_iter().map(latest_writers).collect::<Result<_>>()?,
-            layer_set: ArcSwap::from_pointee(LayerSet { folded: base.folded(), layers: by_number }),
+            layer_set: ArcSwap::from_pointee(layer_set),
             group_hashes: ArcSwap::from_pointee(GroupHashes::new(hash_cache_bytes)),
             drafts: Drafts::default(),
             coming_leaves: Default::default(),

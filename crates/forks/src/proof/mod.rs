@@ -14,6 +14,7 @@ use crate::drafts::Draft;
 use crate::trail::{Cursor, TrailedBlock};
 use crate::view::View;
 use forkwood_sched as sched;
+use forkwood_state::layer::write::TreeBody;
 use forkwood_trees::{Code, Error, Result, TreeId, TreeState};
 use futures::future::{OptionFuture, join_all, try_join_all};
 use std::sync::Arc;
@@ -58,6 +59,28 @@ impl View {
         let checking = sched::in_parallel(self.cursors.iter().zip(&touched).map(check).collect());
         let (draft, _) = futures::try_join!(drafting, checking)?;
         Ok(Draft { is_proved: true, ..draft })
+    }
+
+    /// One layer for all the proved `drafts`, which lead on from this view's block in turn. It is the
+    /// one that a single fork would make, wherever those were made.
+    pub async fn prove_merged(&self, drafts: Vec<Arc<Draft>>) -> Result<Draft> {
+        assert!(drafts.iter().all(|draft| draft.is_proved));
+        let (block, all) = (&self.block, &drafts);
+        let prove_old = async |tree: TreeId| {
+            let drafts = all.clone();
+            let groups = drafts.iter().map(|it| it.bodies[tree.at()].positions.len()).sum();
+            let in_doubt = sched::run_by_cost(groups, move || {
+                let bodies = drafts.iter().map(|it| &it.bodies[tree.at()]);
+                TreeBody::groups_in_doubt(&Vec::from_iter(bodies))
+            });
+            let old = block.read_groups(tree, in_doubt.await).await?;
+            if !old.positions.is_empty() && block.prove_groups(tree, old.clone()).await?.is_none() {
+                return Err(block.disprove(tree, old.positions.clone()));
+            }
+            Ok(old)
+        };
+        let old = try_join_all(block.forest.trees().map(prove_old)).await?;
+        Ok(Draft { is_proved: true, ..Draft::merge(drafts, old).await? })
     }
 }
 

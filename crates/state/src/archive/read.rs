@@ -73,6 +73,29 @@ impl Span {
         Ok((layers, bytes))
     }
 
+    /// Checks that links from other layers have led to the nodes that they are for. Each comes with
+    /// the serial of the layer that has the link.
+    async fn check_arrivals(
+        &self,
+        tree: TreeId,
+        arrivals: &[(u32, NodePointer, NodeAt)],
+    ) -> Result<()> {
+        if arrivals.is_empty() {
+            return Ok(());
+        }
+        let places = Vec::from_iter(arrivals.iter().map(|(_, place, _)| *place));
+        let (layers, bytes) = self.records(&places, |it, at| it.node_range(tree, at)).await?;
+        for ((layer, bytes), &(from, _, at)) in
+            layers.iter().zip(bytes.chunks(NODE_BYTES)).zip(arrivals)
+        {
+            // Either the node or the link is at fault.
+            let blame =
+                |error| self.damaged_serial(from, self.damaged_block(layer.number(), error));
+            layer.outline.node(tree, at, bytes).map_err(blame)?;
+        }
+        Ok(())
+    }
+
     async fn children(
         &self,
         tree: TreeId,
@@ -187,10 +210,10 @@ impl TreeAt<'_> {
         let mut order: Vec<usize> = (0..wants.len()).collect();
         order.sort_unstable_by_key(|&want| (wants[want].first_leaf(), Reverse(wants[want].level)));
         let mut found = Found::default();
-        let mut reached = vec![(self.root_place().await?, &order[..])];
+        let mut reached = vec![(self.block.serial(), self.root_place().await?, &order[..])];
         let mut level = top_level(self.size);
         loop {
-            reached.retain_mut(|(place, below)| {
+            reached.retain_mut(|(_, place, below)| {
                 match *place {
                     NodePointer::BASE => found.in_base.extend(std::mem::take(below)),
                     NodePointer::EMPTY => found.empty.extend(std::mem::take(below)),
@@ -205,15 +228,25 @@ impl TreeAt<'_> {
             if reached.is_empty() {
                 return Ok(found);
             }
+            let arrivals = reached.iter().filter(|(from, place, _)| *from != place.serial);
+            let arrivals = Vec::from_iter(arrivals.map(|&(from, place, below)| {
+                (from, place, NodeAt { level, position: wants[below[0]].first_leaf() >> level })
+            }));
             level -= 1;
-            let places: Vec<NodePointer> = reached.iter().map(|(place, _)| *place).collect();
-            let children = self.span.children(self.tree, &places).await?;
-            for ((place, below), children) in std::mem::take(&mut reached).into_iter().zip(children)
+            let places: Vec<NodePointer> = reached.iter().map(|(_, place, _)| *place).collect();
+            let (arrived, children) = futures::join!(
+                self.span.check_arrivals(self.tree, &arrivals),
+                self.span.children(self.tree, &places)
+            );
+            let children = arrived.and(children)?;
+            for ((_, place, below), children) in
+                std::mem::take(&mut reached).into_iter().zip(children)
             {
                 passed(place, children);
                 let is_left = |&want: &usize| wants[want].first_leaf() >> level & 1 == 0;
                 let (left, right) = below.split_at(below.partition_point(is_left));
-                reached.extend(children.into_iter().zip([left, right]));
+                let sides = children.into_iter().zip([left, right]);
+                reached.extend(sides.map(|(child, below)| (place.serial, child, below)));
             }
         }
     }

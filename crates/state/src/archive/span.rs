@@ -9,6 +9,7 @@ use super::tape::Tape;
 use crate::base::Base;
 use crate::layer::outline::Outline;
 use crate::record::{self, CHECKSUM_BYTES};
+use bytes::Bytes;
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Error, Genesis, Result, TreeId, TreeSpec};
 use futures::executor::block_on;
@@ -52,6 +53,8 @@ pub struct Span {
     /// The serials of the blocks with a record that failed its checksum.
     pub(super) damaged: Mutex<BTreeSet<u32>>,
     base_damage: Mutex<Option<Error>>,
+    /// A damaged block, and a sound body for it that the later blocks leave no place for.
+    pub(super) misfit: Mutex<Option<(BlockNumber, Bytes)>>,
     last: AtomicU64,
     rest: Mutex<Rest>,
     /// Direct-mapped by serial.
@@ -111,6 +114,7 @@ impl Span {
             is_retired: Mutex::default(),
             damaged: Mutex::default(),
             base_damage: Mutex::default(),
+            misfit: Mutex::default(),
             last: base.folded().0.into(),
             rest: Rest::Nothing.into(),
             cached: (0..CACHED_LAYERS).map(|_| Mutex::default()).collect(),
@@ -184,6 +188,11 @@ impl Span {
 
     pub fn base_damage(&self) -> Option<Error> {
         self.base_damage.lock().clone()
+    }
+
+    /// The block that cannot be repaired in place, and its body. The span must be made again.
+    pub fn misfit(&self) -> Option<(BlockNumber, Bytes)> {
+        self.misfit.lock().clone()
     }
 
     /// Whether no damage is known.
@@ -279,12 +288,7 @@ impl Span {
         let entries: Vec<_> = serials.iter().map(|serial| self.address_range(*serial)).collect();
         let entries = self.addresses.read(entries).await?;
         let head_range = |(serial, entry): (&u32, &[u8])| {
-            let body = record::open(entry, self.address_salt(*serial));
-            let range = body.and_then(|body| {
-                let (address, length) = body.split_first_chunk()?;
-                let address = u64::from_le_bytes(*address);
-                Some(address..address + u64::from(u32::from_le_bytes(*length.first_chunk()?)))
-            });
+            let range = self.decode_address(*serial, entry);
             range.ok_or_else(|| self.damaged_serial(*serial, record::damaged("an address".into())))
         };
         let ranges = serials.iter().zip(entries.chunks(ADDRESS_BYTES)).map(head_range);
@@ -304,12 +308,27 @@ impl Span {
         serials.iter().zip(ranges).map(parse).collect()
     }
 
+    /// Where a block's layer starts, unless that entry is damaged.
+    pub(super) async fn address_of(&self, block: BlockNumber) -> Result<Option<u64>> {
+        let entry = self.addresses.read_one(self.address_range(block.serial())).await?;
+        Ok(self.decode_address(block.serial(), &entry).map(|head| head.start))
+    }
+
+    fn decode_address(&self, serial: u32, entry: &[u8]) -> Option<Range<u64>> {
+        let (address, length) =
+            record::open(entry, self.address_salt(serial))?.split_first_chunk()?;
+        let address = u64::from_le_bytes(*address);
+        Some(address..address + u64::from(u32::from_le_bytes(*length.first_chunk()?)))
+    }
+
     pub(super) fn write_address(&self, serial: u32, head: Range<u64>) -> Result<()> {
         let mut entry = [0; ADDRESS_BYTES];
         entry[..8].copy_from_slice(&head.start.to_le_bytes());
         entry[8..12].copy_from_slice(&((head.end - head.start) as u32).to_le_bytes());
         record::seal(&mut entry, self.address_salt(serial));
-        self.addresses.write(self.address_range(serial).start, &entry)
+        self.addresses.write(self.address_range(serial).start, &entry)?;
+        *self.cached[serial as usize % CACHED_LAYERS].lock() = None;
+        Ok(())
     }
 
     /// A serial that no canonical block has leaves a hole.
@@ -330,7 +349,7 @@ impl Span {
     }
 
     #[cold]
-    fn damaged_serial(&self, serial: u32, error: Error) -> Error {
+    pub(super) fn damaged_serial(&self, serial: u32, error: Error) -> Error {
         let mut damaged = self.damaged.lock();
         damaged.insert(serial);
         // A repair needs the blocks before it, so the oldest stay.

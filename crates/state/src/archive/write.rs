@@ -56,18 +56,60 @@ impl Span {
         damaged.iter().copied().find(|serial| !skipped.contains(serial))
     }
 
-    /// Writes a damaged block again, from its own body if that is sound, and otherwise from the one
-    /// that `fetch` gives. It fails if it needs an older block that is damaged. It blocks.
-    pub fn repair(&self, header: &Header, fetch: impl FnOnce() -> Result<Layer>) -> Result<()> {
-        let own = block_on(self.body_after(header.parent));
-        let own = own.and_then(|layer| layer.check_belongs_to(header).map(|()| layer));
-        let layer = own.or_else(|_| fetch())?;
-        layer.check_belongs_to(header)?;
-        let _writer = self.writer()?;
-        block_on(self.write(&layer))?;
-        self.commit(self.last())?;
-        self.damaged.lock().remove(&header.number.serial());
-        Ok(())
+    /// Writes a damaged block again, from its own body if that is sound, and otherwise from the first
+    /// of `others` that fits. `next` is the canonical block after it. It fails if it needs an older
+    /// block that is damaged. It blocks.
+    pub fn repair(
+        &self,
+        header: &Header,
+        next: Option<BlockNumber>,
+        others: impl Iterator<Item = Layer>,
+    ) -> Result<()> {
+        let (block, mut misfit) = (header.number, None);
+        let own = block_on(self.body_after(header.parent)).into_iter();
+        for layer in own.chain(others).filter(|layer| layer.check_belongs_to(header).is_ok()) {
+            let _writer = self.writer()?;
+            if !block_on(self.fits(header, next, &layer))? {
+                misfit.get_or_insert((block, layer.body()));
+                continue;
+            }
+            block_on(self.write(&layer))?;
+            self.commit(self.last())?;
+            self.damaged.lock().remove(&block.serial());
+            self.misfit.lock().take_if(|(misfit, _)| *misfit == block);
+            return Ok(());
+        }
+        let why = match misfit {
+            Some(misfit) => {
+                self.misfit.lock().get_or_insert(misfit);
+                "the only sound body is laid out otherwise, so its span is being made again"
+            }
+            None => "no peer has it",
+        };
+        Err(Code::Corrupt.because(format!("block {block} of the archive is damaged, and {why}")))
+    }
+
+    /// Whether writing `layer` would move no record, as far as anything sound can tell. Later blocks
+    /// lie behind it and link into it, and up to 0.5.0 a squash could give servers different bodies.
+    async fn fits(
+        &self,
+        header: &Header,
+        next: Option<BlockNumber>,
+        layer: &Layer,
+    ) -> Result<bool> {
+        let end = self.address_after(header.parent).await? + layer.linked_bytes();
+        if let Some(next) = next.filter(|&next| next <= self.last())
+            && self.address_of(next).await?.is_some_and(|address| address != end)
+        {
+            return Ok(false);
+        }
+        match self.layer(header.number).await {
+            Ok(own) if own.outline.head().check_belongs_to(header).is_ok() => {
+                Ok(own.outline.head().is_laid_out_as(layer))
+            }
+            Err(error) if error.code != Code::Corrupt => Err(error),
+            _ => Ok(true),
+        }
     }
 
     /// The body that follows the layer of `parent`. It does without that body's address.
@@ -77,7 +119,7 @@ impl Span {
         Layer::parse_checked(self.layers.read_one(address..address + body_bytes).await?.into())
     }
 
-    async fn address_after(&self, parent: BlockNumber) -> Result<u64> {
+    pub(super) async fn address_after(&self, parent: BlockNumber) -> Result<u64> {
         if parent == self.origin() { Ok(0) } else { Ok(self.layer(parent).await?.end()) }
     }
 

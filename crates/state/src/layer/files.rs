@@ -2,7 +2,7 @@
 
 use super::frame::Records;
 use super::write::{TreeBody, TreePlan, head_of};
-use super::{Layer, Section, links, table::LayerTable};
+use super::{Layer, Section, table::LayerTable};
 use crate::names::SET_ASIDE;
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
@@ -109,6 +109,10 @@ impl LayerFiles {
         &self.dir
     }
 
+    pub(super) fn is_read_only(&self) -> bool {
+        self.disk.is_read_only()
+    }
+
     pub fn create_dir(&self) -> Result<()> {
         Ok(self.disk.create_dir(&self.dir)?)
     }
@@ -210,16 +214,7 @@ impl LayerFiles {
         self.overwrite(layer, pages.map(|(offset, (new, _))| (offset, new)))
     }
 
-    /// Writes new links over the damaged ones. The sound ones stay, since readers are using them.
-    pub fn restore_links(&self, layer: &Layer, tree: TreeId, links: &[u8]) -> Result<()> {
-        let section = &layer.sections[tree.at()];
-        let offsets = (section.links..).step_by(links::RECORD_BYTES);
-        let records = (section.counts.groups..).zip(offsets.zip(links.chunks(links::RECORD_BYTES)));
-        let damaged = records.filter(|&(ordinal, _)| layer.children(tree, ordinal).is_err());
-        self.overwrite(layer, damaged.map(|(_, patch)| patch))
-    }
-
-    fn overwrite<'a>(
+    pub(super) fn overwrite<'a>(
         &self,
         layer: &Layer,
         mut patches: impl Iterator<Item = (usize, &'a [u8])>,

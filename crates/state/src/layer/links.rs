@@ -6,7 +6,7 @@
 
 use super::{Layer, levels, word, write::push_checksum};
 use crate::layer::set::LayerSet;
-use crate::record::{self, CHECKSUM_BYTES};
+use crate::record::{self, CHECKSUM_BYTES, NodeAt};
 use bytes::Bytes;
 use forkwood_disk::Disk;
 use forkwood_disk::Prefetch;
@@ -71,13 +71,20 @@ impl Layer {
         }))
     }
 
+    /// Checks that a link from another layer has led to the node `at`. Its ordinal may be one of
+    /// another body of this block, and then the children would be another node's.
+    #[inline]
+    pub fn check_arrival(&self, tree: TreeId, ordinal: u32, at: NodeAt) -> Result<()> {
+        self.node(tree, ordinal, at).map(drop)
+    }
+
     /// The node at the tree's top stored level, which an earlier block may hold.
     pub fn root(&self, tree: TreeId) -> Result<NodePointer> {
         Ok(self.children(tree, self.sections[tree.at()].counts.nodes)?[0])
     }
 
     /// Works one tree's links out from its positions and the earlier layers' links.
-    pub fn derive_links(&self, tree: TreeId, layer_set: &LayerSet) -> Result<Vec<u8>> {
+    pub(super) fn derive_links(&self, tree: TreeId, layer_set: &LayerSet) -> Result<Vec<u8>> {
         let counts = self.sections[tree.at()].counts;
         let parent = layer_set.holder(NodePointer { serial: self.parent.serial(), ordinal: 0 })?;
         let root = parent.map_or(Ok(NodePointer::BASE), |layer| layer.root(tree))?;

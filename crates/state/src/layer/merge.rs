@@ -26,8 +26,29 @@ struct Written<'a> {
 }
 
 impl TreeBody {
-    /// Each of `bodies` starts from the state that the one before it ends in. It blocks.
-    pub fn merge(bodies: &[&Self]) -> Result<Self> {
+    /// The old groups that may have been written back, of which `bodies` cannot tell: a body that
+    /// came from a peer has no old hashes.
+    pub fn groups_in_doubt(bodies: &[&Self]) -> Vec<u64> {
+        let (kind, old_size) = (bodies[0].counts.kind, bodies[0].counts.parent_size);
+        if kind != TreeKind::IndexedMap {
+            return Vec::new();
+        }
+        let writes = bodies.iter().flat_map(|body| {
+            let old = body.positions.iter().filter(|&&it| it << group_level(kind) < old_size);
+            old.map(|&position| (position, body.old_hashes.is_empty()))
+        });
+        let writes = Vec::from_iter(writes.sorted_by_key(|(position, _)| *position));
+        let in_doubt = writes.chunk_by(|a, b| a.0 == b.0).filter(|it| it.len() > 1 && it[0].1);
+        in_doubt.map(|same| same[0].0).collect()
+    }
+
+    /// Each of `bodies` starts from the state that the one before it ends in. `old_hashes` gives
+    /// those of the [groups in doubt](Self::groups_in_doubt). One that it lacks is kept, and the
+    /// result is then only a guess. It blocks.
+    pub fn merge<'a>(
+        bodies: &[&Self],
+        old_hashes: impl Fn(u64) -> Option<&'a [Field]>,
+    ) -> Result<Self> {
         let (first, last) = bodies.first().zip(bodies.last()).expect("there is a body to merge");
         let (kind, old_size, state) =
             (first.counts.kind, first.transition().0, last.transition().1);
@@ -35,7 +56,7 @@ impl TreeBody {
         assert!(neighbours.all(|((_, end), (start, _))| end.size == start), "the bodies adjoin");
         let pieces: Vec<_> = bodies.iter().map(|body| Piece::of(body)).try_collect()?;
 
-        let (positions, groups) = net_groups(kind, &pieces, old_size, state.size)?;
+        let (positions, groups) = net_groups(kind, &pieces, old_size, state.size, old_hashes)?;
         let nodes = pieces.iter().flat_map(|piece| piece.layer.nodes(TREE));
         let nodes: Vec<_> = nodes.try_collect()?;
         let newest_hashes = |rows: &[Vec<u64>]| {
@@ -72,11 +93,12 @@ impl<'a> Piece<'a> {
 }
 
 /// The positions and portable records of the groups that the pieces change in all.
-fn net_groups(
+fn net_groups<'a>(
     kind: TreeKind,
     pieces: &[Piece],
     old_size: u64,
     size: u64,
+    old_hashes: impl Fn(u64) -> Option<&'a [Field]>,
 ) -> Result<(Vec<u64>, Vec<u8>)> {
     let mut written: Vec<_> = pieces.iter().flat_map(|piece| piece.groups(kind)).try_collect()?;
     // The sort is stable, so each group's records stay oldest first.
@@ -87,7 +109,10 @@ fn net_groups(
         let Written { position, record, .. } = same[same.len() - 1];
         let group = record.group(kind, position)?;
         let is_unchanged = match position << group_level(kind) < old_size {
-            true => same[0].old_hashes.is_some_and(|old| has_hashes(&group, old)),
+            true => same[0]
+                .old_hashes
+                .or_else(|| old_hashes(position))
+                .is_some_and(|old| has_hashes(&group, old)),
             false => (0..group_leaves(kind) as u64).all(|offset| group.leaf(offset).is_empty()),
         };
         if !is_unchanged || Some(position) == first_new {

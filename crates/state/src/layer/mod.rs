@@ -18,6 +18,7 @@ pub mod links;
 mod merge;
 pub(crate) mod outline;
 mod records;
+mod relink;
 pub mod set;
 pub mod table;
 pub mod write;
@@ -158,8 +159,13 @@ impl Layer {
         self.bytes.len() as u64
     }
 
+    /// The length of its body and its links, whether or not it has those.
+    pub(crate) fn linked_bytes(&self) -> u64 {
+        (self.body_bytes + self.links_bytes) as u64
+    }
+
     pub fn has_links(&self) -> bool {
-        self.bytes.len() == self.body_bytes + self.links_bytes
+        self.disk_bytes() == self.linked_bytes()
     }
 
     pub fn trees(&self) -> impl Iterator<Item = TreeId> + use<> {
@@ -173,6 +179,12 @@ impl Layer {
             return Ok(());
         }
         Err(Code::Corrupt.because(format!("the layer of block {} is another's", header.number)))
+    }
+
+    /// Whether each record has the same place in both. The links of later layers depend on that.
+    pub fn is_laid_out_as(&self, other: &Self) -> bool {
+        let counts = |section: &Section| section.counts;
+        self.sections.iter().map(counts).eq(other.sections.iter().map(counts))
     }
 
     /// The changed groups' positions, ascending.

@@ -31,7 +31,7 @@ impl Outline {
     }
 
     pub fn file_bytes(&self) -> u64 {
-        (self.0.body_bytes + self.0.links_bytes) as u64
+        self.0.linked_bytes()
     }
 
     pub fn positions_range(&self, tree: TreeId) -> Range<u64> {

@@ -65,13 +65,6 @@ impl TreeBody {
         frame.join(vec![whole]).expect("the part has all the groups")
     }
 
-    /// Whether a [merge](TreeBody::merge) that starts with it leaves out all that it should.
-    pub fn has_old_hashes(&self) -> bool {
-        self.counts.kind != TreeKind::IndexedMap
-            || self.positions.is_empty()
-            || !self.old_hashes.is_empty()
-    }
-
     /// What it takes in a layer's file, with its links.
     pub fn disk_bytes(&self) -> u64 {
         self.counts.disk_bytes()

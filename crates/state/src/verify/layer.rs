@@ -27,7 +27,7 @@ impl DiskState<'_> {
 
     pub(super) fn verify_layer_over(self, layer: &Layer, is_written: IsWritten) -> Result<()> {
         layer.check_body()?;
-        layer.check_all_links()?;
+        layer.verify_links(self.layer_set)?;
         let oldest = self.base.started();
         for layout in self.base.layouts.iter() {
             let stored = self.tree(layout, layer.number().max(oldest))?.with_only(is_written);

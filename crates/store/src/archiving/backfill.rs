@@ -32,7 +32,7 @@ impl Inner {
         archive.delete_replaced()?;
         archive.compare(&self.chain)?;
         archive.delete_taken(&self.chain)?;
-        if archive.is_whole() {
+        if archive.is_whole() && archive.spans().iter().all(|span| span.misfit().is_none()) {
             return Ok(());
         }
         let while_there_is_room = || archived.check_has_room().and_then(|()| go_on());

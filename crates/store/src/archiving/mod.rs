@@ -241,21 +241,13 @@ impl Inner {
 
     fn repair_block(&self, span: &Span, block: BlockNumber) -> Result<()> {
         let header = self.look_up(|chain| chain.header(block)).read()?;
-        let fetch = || {
-            let own = self.forest.layer_set.load().layers.get(&block).map(|layer| layer.body());
-            let own = own.into_iter().flat_map(Layer::parse_checked);
-            let pulled = self.link.get().into_iter().flat_map(|link| {
-                link.peers.ids().into_iter().flat_map(|peer| pull_layer(link, peer, block))
-            });
-            own.chain(pulled).find(|layer| layer.check_belongs_to(&header).is_ok()).ok_or_else(
-                || {
-                    let why =
-                        format!("block {block} of the archive is damaged, and no peer has it");
-                    Code::Corrupt.because(why)
-                },
-            )
-        };
-        span.repair(&header, fetch)?;
+        let next = self.canonical_at(Height(header.height.0 + 1))?.map(|next| next.number);
+        let own = self.forest.layer_set.load().layers.get(&block).map(|layer| layer.body());
+        let own = own.into_iter().flat_map(Layer::parse_checked);
+        let pulled = self.link.get().into_iter().flat_map(|link| {
+            link.peers.ids().into_iter().flat_map(|peer| pull_layer(link, peer, block))
+        });
+        span.repair(&header, next, own.chain(pulled))?;
         tracing::warn!("repaired block {block} of the archive");
         self.counters.repairs.fetch_add(1, Relaxed);
         Ok(())

@@ -136,7 +136,9 @@ impl Inner {
     }
 
     /// Gets a block's layer: adopted from a local fork, or else pulled from a peer, or else hashed
-    /// again. Whichever it is, the layer has the digest that its origin proved, or is proved here.
+    /// again. Whichever it is, the layer has the digest that its origin proved. Only if no peer has
+    /// that one does another count, which is proved here: up to 0.5.0 a squash could log a layer with
+    /// groups to spare, which the steps do not give.
     async fn incoming(
         &self,
         parent: &View,
@@ -152,11 +154,15 @@ impl Inner {
             };
             Incoming { content, positions: draft.positions() }
         };
-        if let Some(draft) = self.local_draft(candidate, command).await {
-            self.counters.blocks_adopted.fetch_add(1, Relaxed);
-            return Ok(assemble(&draft));
-        }
         let (digest, steps) = LayerDigest::split_off(&candidate.steps);
+        let adopt = |draft: &Draft| {
+            self.counters.blocks_adopted.fetch_add(1, Relaxed);
+            Ok(assemble(draft))
+        };
+        let local = self.local_draft(candidate, command).await;
+        if let Some(draft) = local.as_ref().filter(|it| digest.is_none_or(|log| it.digest == log)) {
+            return adopt(draft);
+        }
         let pull = async || match self.publications.orphaned(&header.trees) {
             None => peers.pull(header.number).await,
             Some(weight) => {
@@ -174,6 +180,10 @@ impl Inner {
                 }
                 Err(error) => tracing::warn!(%error, "a peer sent a damaged layer"),
             }
+        }
+        if let Some(draft) = local.filter(|draft| draft.is_proved) {
+            tracing::warn!(block = %header.number, "no peer has the layer that was logged");
+            return adopt(&draft);
         }
         // A new view, since a failed adoption discards the trails that `parent` is on.
         let mut view = self.view(Some(header.parent))?;

@@ -1,7 +1,8 @@
 //! Squashing: making one block of a proposal and its uncommitted ancestors.
 //!
 //! Each of them is proved against its parent's roots, most often as it is published. So the merge
-//! of their layers follows from the roots of the block under them, and nothing is hashed again.
+//! of their layers follows from the roots of the block under them. Only the old
+//! groups that may have been written back are hashed, if this server has never read them.
 
 use crate::commit::apply::Prepared;
 use crate::proposals::{Found, ProposalHandle};
@@ -82,8 +83,9 @@ impl ProposalHandle {
         let proved = try_join_all(forks.into_iter().map(|fork| fork.into_proved_layer())).await;
         let proved = proved.map_err(|error| self.undecided_if_lost(error))?;
         let steps = views.iter().map(|view| encode_steps(&view.block, &view.cursors, Vec::new()));
-        let (draft, steps) = futures::join!(Draft::merge(proved), join_all(steps));
-        let (draft, trees) = (Arc::new(draft?), last.block.header.trees.clone());
+        let (draft, steps) = futures::join!(views[0].prove_merged(proved), join_all(steps));
+        let draft = draft.map_err(|error| self.undecided_if_lost(error))?;
+        let (draft, trees) = (Arc::new(draft), last.block.header.trees.clone());
         let forest = self.store.inner.forest.clone();
         let steps = join_steps(forest, steps, draft.digest.preamble()).await?;
         let candidate = Candidate { attempt, base, trees, metadata, steps };
@@ -157,7 +159,7 @@ impl Inner {
         let proved = LayerDigest::split_off(&candidate.steps).0?;
         self.prepare_merged(candidate, async move {
             let layers = try_join_all(sub_blocks.into_iter().map(SubBlock::layer)).await?;
-            let draft = Draft::merge(layers).await?;
+            let draft = Draft::merge_by_guess(layers).await?;
             let differs = || Code::Unavailable.because("the proposals' layers add up to another");
             (draft.digest == proved).then(|| Arc::new(draft)).ok_or_else(differs)
         })

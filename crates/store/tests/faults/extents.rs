@@ -20,6 +20,7 @@ mod publishing;
 mod reads;
 mod rounds;
 mod slices;
+mod squashing;
 mod waiting;
 mod wide;
 

@@ -29,4 +29,5 @@ mod proofs;
 mod repair;
 mod stale;
 mod state_copy;
+mod unequal_layers;
 mod verify;

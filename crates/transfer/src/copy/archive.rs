@@ -121,6 +121,9 @@ impl ArchiveCopy<'_> {
         let is_due =
             |held: &Held| !held.is_growing() && held.span.is_sound() && held.span.can_grow();
         let mut outcome = Ok(());
+        for held in self.archive.held().iter().filter(|held| held.span.misfit().is_some()) {
+            outcome = outcome.and(self.make_again(held));
+        }
         for held in self.archive.held().into_iter().filter(is_due) {
             outcome = outcome.and(extend(&held));
         }
@@ -156,6 +159,24 @@ impl ArchiveCopy<'_> {
         if self.fetch(&next)?.is_none() {
             return Ok(());
         }
+        let new = self.copy_span(old, || next.number)?;
+        self.extend(&new.span, until)
+    }
+
+    /// Makes a span again that has a block which cannot be repaired in place.
+    fn make_again(&self, old: &Held) -> Result<()> {
+        if self.archive.free_bytes()? < old.span.disk_bytes() {
+            let why = "the archive's disk has no room to make a damaged span again";
+            return Err(Code::Storage.because(why));
+        }
+        self.copy_span(old, || old.span.last())?;
+        tracing::warn!("made the archive's span from block {} on again", old.span.first());
+        Ok(())
+    }
+
+    /// Replaces a span by one with the same base, and the blocks up to `last`, all linked anew.
+    fn copy_span(&self, old: &Held, last: impl Fn() -> BlockNumber) -> Result<Held> {
+        let span = &old.span;
         let layers = self.layers_between(span.origin(), span.first())?.unwrap_or_default();
         let seed = Seed {
             chain: self.chain,
@@ -165,8 +186,12 @@ impl ArchiveCopy<'_> {
             layers: &Vec::from_iter(&layers),
             go_on: self.go_on,
         };
-        let new = self.archive.renew_span(old, &seed, |draft| self.extend(draft, next.number))?;
-        self.extend(&new.span, until)
+        self.archive.renew_span(old, &seed, |draft| {
+            let last = last();
+            self.extend(draft, last)?;
+            let lacking = || format!("nobody has the archive's block after {}", draft.last());
+            (draft.last() >= last).then_some(()).ok_or_else(|| Code::Unavailable.because(lacking()))
+        })
     }
 
     /// All layers after `origin` and up to `last`, or `None` if one cannot be had.
@@ -271,6 +296,8 @@ impl ArchiveCopy<'_> {
         let (block, spans) = (header.number, self.archive.spans());
         let own = spans.iter().filter(|span| span.has_layer(block));
         let own = own.map(|span| block_on(span.read_checked(block)));
+        let misfits = spans.iter().filter_map(|span| span.misfit()).filter(|it| it.0 == block);
+        let own = own.chain(misfits.map(|(_, body)| Layer::parse(body)));
         let own = self.archive.taken_layer(header).map(Ok).into_iter().chain(own);
         let lent = self.offers.iter().filter(|offer| offer.has_layer(block)).map(|offer| {
             let pulled = pull_layer(&offer.link, offer.donor, block);

@@ -32,8 +32,8 @@ pub async fn repair_store(dir: &Path, options: &Options, peers: Arc<dyn Peers>) 
             |header: &Header, layer_set: &LayerSet, opened: Result<Arc<Layer>>| match opened
                 .and_then(|layer| layer.check_body().map(|()| layer))
             {
-                Ok(layer) if layer.check_all_links().is_ok() => Ok(layer),
-                Ok(layer) => files.write_durably(header.number, &layer.linked_into(layer_set)?),
+                // An earlier body may just have been replaced by one with other ordinals.
+                Ok(layer) => files.relink(&layer, layer_set).map(|_| layer),
                 Err(_) => fetch_missing_layer(link, &files, header, layer_set)
                     .inspect(|_| fetched.borrow_mut().push(header.number)),
             };

@@ -12,7 +12,7 @@ use std::sync::Arc;
 const CHUNK_BYTES: u64 = 1 << 20;
 
 impl Repair<'_> {
-    /// Repairs what fails its checksums. The mapping shows the new bytes at once.
+    /// Repairs what fails its checksums, and links that are astray. The mapping shows the new bytes at once.
     pub(super) fn damaged_layer(&mut self, layer: &Layer) -> Repaired {
         if layer.check_body().is_err() {
             let is_dropped = self.state.chain.read().if_canonical(layer.number())?.is_err();
@@ -22,18 +22,12 @@ impl Repair<'_> {
                 replaced => replaced?,
             }
         }
-        if layer.check_all_links().is_ok() {
-            return Ok(());
+        let layer_set = self.state.layer_set;
+        match self.files.relink(layer, layer_set) {
+            // Its parent has been dropped and pruned, so nobody reads it any more.
+            Err(error) if error.code == Code::BlockPruned && layer.check_all_links().is_ok() => {}
+            relinked => self.outcome.repaired += u64::from(relinked?),
         }
-        for tree in layer.trees() {
-            self.files.restore_links(
-                layer,
-                tree,
-                &layer.derive_links(tree, self.state.layer_set)?,
-            )?;
-        }
-        tracing::warn!(block = %layer.number(), "worked out a layer's damaged links again");
-        self.outcome.repaired += 1;
         Ok(())
     }
 
@@ -49,6 +43,9 @@ impl Repair<'_> {
         for peer in donors.answering() {
             let checked = pull_layer(link, peer, block).and_then(|pulled| {
                 pulled.check_belongs_to(&header)?;
+                if !pulled.is_laid_out_as(layer) {
+                    return Err(Code::Corrupt.because("an earlier release gave it another body"));
+                }
                 let candidate =
                     Arc::new(Layer::parse(pulled.linked_into(state.layer_set)?.concat().into())?);
                 let mut layer_set = state.layer_set.clone();
@@ -58,13 +55,12 @@ impl Repair<'_> {
                     .map(|()| pulled)
             });
             match checked {
-                Ok(pulled) if pulled.body().len() == layer.body().len() => {
+                Ok(pulled) => {
                     self.files.restore_body(layer, &pulled.body())?;
                     tracing::warn!(peer = peer.0, "repaired layer {block}");
                     self.outcome.repaired += 1;
                     return Ok(());
                 }
-                Ok(_) => failure = Unrepaired::PeersMovedOn(unrepaired("it has the wrong length")),
                 Err(error) => {
                     let why = format!("server {peer}: {}", error.message);
                     failure = Unrepaired::PeersMovedOn(unrepaired(&why));

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::SetOnce;
 
 pub const TREE: TreeId = TreeId::PUBLIC_DATA;
-const ORIGIN: u64 = 1;
+pub const ORIGIN: u64 = 1;
 /// It holds no extent, so it can be lost with no harm to any read.
 pub const BARE: u64 = 7;
 /// The first block adds so many slots, from a whole group on.
@@ -35,7 +35,7 @@ pub fn slot(nth: u64) -> Field {
     Field::from_noise(7_000_000 + nth)
 }
 
-fn set(slots: impl Iterator<Item = u64>, value: u64) -> Write {
+pub fn set(slots: impl Iterator<Item = u64>, value: u64) -> Write {
     Write::default().with(TREE, slots.map(|nth| Item { key: slot(nth), value: value.into() }))
 }
 

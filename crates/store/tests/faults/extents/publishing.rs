@@ -49,15 +49,17 @@ impl Site {
         assert!(self.stores.values().all(|store| layer(store) == layer(&self.stores[&1])));
     }
 
+    pub fn has_staged(&self, id: u64) -> bool {
+        let is_whole = |bytes: Vec<u8>| Layer::parse_checked(bytes.into()).is_ok();
+        let is_staged = |name: std::fs::DirEntry| {
+            name.path().extension().is_some() && std::fs::read(name.path()).is_ok_and(is_whole)
+        };
+        std::fs::read_dir(self.dirs[&id].path().join("layers")).unwrap().flatten().any(is_staged)
+    }
+
     async fn until_all_have_staged(&self) {
-        for id in self.stores.keys() {
-            let layers = self.dirs[id].path().join("layers");
-            let is_whole = |bytes: Vec<u8>| Layer::parse_checked(bytes.into()).is_ok();
-            let is_staged = |name: std::fs::DirEntry| {
-                name.path().extension().is_some() && std::fs::read(name.path()).is_ok_and(is_whole)
-            };
-            let has_staged = async || std::fs::read_dir(&layers).unwrap().flatten().any(is_staged);
-            eventually("it has staged the layer", has_staged).await;
+        for &id in self.stores.keys() {
+            eventually("it has staged the layer", async || self.has_staged(id)).await;
         }
     }
 }
