@@ -15,7 +15,7 @@
 | Question | Chosen | What lost, and why |
 |---|---|---|
 | Two slots in one file, as redb has them | Two files, each replaced by a renaming | The product promises to heal from any one deleted file. And a slot that is overwritten in place can be torn, so the first could not be told from damage |
-| A sequence number | None: the first sound slot counts | They are written in order, and a change counts only once both are. Each start mends a stale one |
+| A sequence number | None at first: the first sound slot counted | They are written in order, and a change counts only once both are. [That was wrong](only-an-operator-ends-a-history.md) for a stale first slot, and they now have one |
 | Preallocation, for a full disk | None | A slot changes a few times in a server's life. Mending and migrating are put off on a full disk, since they change nothing that the directory says. A start that has news to record waits for room, as it did |
 | The cluster's name | Its hash | That is all that the old markers have |
 | The commands' `unfinished-*`, `chain.new` and `incoming/` | They stay | They are no guesses: each is written first and removed last, and has nothing to say afterwards |
@@ -75,11 +75,12 @@ A slot of a superblock has these fields:
 
 | Field | What it says |
 |---|---|
+| Number | Each change has a higher one. The slots of commit f2ffe7c2 have none, and their head says format 1 |
 | Place, disk | Which of the four it is, and a random id. `base/` and `layers/` have their directory's. The log knows a history by its own, which is 0 for one that was restored, or begun before release 0.5.0 |
 | Server | The XXH3 of its cluster's name, and its id. If a directory and a volume both have one, that decides whether they belong together, and otherwise the disk does |
-| In the directory | Whether its volumes have got theirs; whether it has a history, or has ended one; the blocks that it skipped by copying a state; whether it began empty as a voter; whether it has diverged |
+| In the directory | Whether its volumes have got theirs; whether it has a history, or has ended one, and whether that has got its own; the blocks that it skipped by copying a state; whether it began empty as a voter; whether it has diverged |
 | In `base/` and `layers/` | Unless it is a server's, the inode and birth time of the directory that has last opened them |
-| In `archive/` | The oldest block that has had its order there; whether it has yet to move beside the directory |
+| In `archive/` | The oldest block that has had its order there |
 
 Releases 0.3.0 to 0.5.0 had empty files instead. The first opening for writing replaces them, and
 raises the version of `chain`, so that those releases refuse the directory.

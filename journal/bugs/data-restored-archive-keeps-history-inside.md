@@ -1,11 +1,11 @@
-# An archive that is filled by `restore --data` keeps its history inside
+# An archive that was filled by `restore --data` kept its history inside
 
-**Found by** an independent model tester. **It stands.**
+**Found by** an independent model tester, and again by another (`filled-archive-loses-history-when-emptied`).
 
-**How it showed.** A further archive joined after `restore --data`. Its history stayed in its data directory, with no warning, and emptying that lost the only copy (2 of 2). After `restore --config` it survives.
+**How it showed.** A further archive joined after `restore --data`, or on a copy of a backup. Its history stayed in its data directory, with no warning, and emptying that lost the only copy.
 
-**Cause.** Only [`restore --config`](filled-archive-keeps-history-inside.md) and `found` move a restored history out, and such a server is never founded. A start moves one only if `Archive::lacks_id`, and a restored history has an id. By reading, the same holds for a backup that is copied into place, a voter without `archive = true` that is filled by `restore --data`, and a `restore --config` that is killed just before its move.
+**Cause.** Only [`restore --config`](filled-archive-keeps-history-inside.md) and `found` moved a restored history out, and such a server is never founded. A start moved one only if its superblock said that an old release had begun it.
 
-**Fix.** None has been tried. Every start should move a history that is a plain directory: `HistoryPlace::take_over_from_old_release` would ask `Archive::exists` in place of `lacks_id`. Until then, fill a server with `restore --config`.
+**Fix.** Every start moves a history that is a plain directory, with the function that those two use. See [the rule](../only-an-operator-ends-a-history.md).
 
-**Test.** None.
+**Test.** `directories::lost_histories::every_start_moves_a_history_out_of_the_data_directory`.

@@ -29,6 +29,6 @@
 | Only the store's name | It goes with the data directory, which is often lost in the same accident |
 | Log just the last written block | New blocks move it past the gap, so a span that is put back could not end the doubt |
 
-**What stands.** Nothing has recorded the blocks of a history that was cut before its first start under this release. The store's name has since [given way](empty-disk-vouches-for-a-gap.md) to a record of what the disk has skipped.
+**What stood.** A history that was cut before its first start under this release was believed, which [has been fixed](history-cut-before-upgrade-is-believed.md). The store's name has since [given way](empty-disk-vouches-for-a-gap.md) to a record of what the disk has skipped.
 
 **Tests.** `inventories::an_archive_that_lacks_a_span_or_its_volume_says_so`, `inventories::an_archive_whose_history_is_put_back_from_an_old_copy_says_so`, and those of `histories`.

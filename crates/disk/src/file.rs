@@ -168,7 +168,7 @@ impl Disk {
         at(path, self.simulator.iter().try_for_each(|it| it.check_opens(path)))?;
         let access = if self.is_read_only { OFlags::RDONLY } else { OFlags::RDWR };
         let file = self.place(path).and_then(|place| place.open(access));
-        Ok(File::new(self, path, at(path, file)?))
+        Ok(File::new(self, path, at(path, file.map_err(crate::unreadable_is_damage))?))
     }
 
     /// Creates a file for a stream of bytes that nothing needs after a crash, so that no simulator

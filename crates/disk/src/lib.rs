@@ -63,10 +63,13 @@ fn at<T>(path: &Path, result: io::Result<T>) -> io::Result<T> {
     result.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }
 
-/// A sector that the disk cannot read is lost as surely as one that fails its checksum.
+/// A sector that the disk cannot read is lost as surely as one that fails its checksum. So is a file
+/// whose inode fails the file system's own checks.
 fn unreadable_is_damage(error: io::Error) -> io::Error {
     match error.raw_os_error() {
-        Some(libc::EIO) => io::Error::new(io::ErrorKind::InvalidData, error),
+        Some(libc::EIO | libc::EBADMSG) => io::Error::new(io::ErrorKind::InvalidData, error),
+        #[cfg(target_os = "linux")]
+        Some(libc::EUCLEAN) => io::Error::new(io::ErrorKind::InvalidData, error),
         _ => error,
     }
 }
@@ -76,4 +79,15 @@ fn parent(path: &Path) -> &Path {
         Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
         parent => parent.unwrap_or(path),
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_damaged_inode_is_damage_and_a_lack_of_descriptors_is_not() {
+    let is_damage = |code| {
+        unreadable_is_damage(io::Error::from_raw_os_error(code)).kind()
+            == io::ErrorKind::InvalidData
+    };
+    assert!([libc::EIO, libc::EBADMSG, libc::EUCLEAN].into_iter().all(is_damage));
+    assert!(!is_damage(libc::EMFILE));
 }

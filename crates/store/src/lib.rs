@@ -76,7 +76,7 @@ pub use forkwood_spread::Route;
 #[doc(hidden)]
 pub use forkwood_state::{
     base, keys, layer,
-    migration::{has_markers, raise_version, write_superblocks},
+    migration::{raise_version, write_superblocks},
     record, superblock,
 };
 pub use forkwood_transfer::copy::{
@@ -148,8 +148,7 @@ pub(crate) struct Inner {
     pub archived: Option<archiving::Archived>,
     /// The blocks that the server may have on any volume, mounted or not.
     archived_elsewhere: Mutex<BlockSet>,
-    /// Its directory, and what that and its volumes said of themselves when it was opened.
-    superblocks: (std::path::PathBuf, Vec<superblock::Superblock>),
+    dir: std::path::PathBuf,
     blocks: RwLock<Blocks>,
     tip: watch::Sender<Arc<Header>>,
     /// Held by the one command that is being applied, with the error that stopped all further ones.

@@ -171,7 +171,6 @@ impl Store {
         // Only a server knows which of its layers the holders need, so no other opener folds any.
         let is_visited = options.floor.is_none() && !options.mirror && found.is_a_servers();
         base.set_floor(floor.or(is_visited.then(Floor::default)));
-        found.mark_history(&options.disk, Archive::exists(dir)?)?;
         let archived = is_archive.then(|| {
             if !base.searches_alone() {
                 return Err(Code::InvalidArgument.because("an archive needs a whole base"));
@@ -180,7 +179,6 @@ impl Store {
             outside_runtime(|| Archived::open(&options.disk, dir, state))
         });
         let archived = archived.transpose()?;
-        found.mark_history(&options.disk, archived.is_some())?;
         let (chain, layers) = (chain.into_inner(), layer_set.layers);
         if let Some(fault) = &base.part_fault {
             tracing::warn!("{}; the other copies of that part are used", fault.message);
@@ -214,7 +212,7 @@ impl Store {
         let inner = Arc::new(Inner {
             archived,
             archived_elsewhere: Default::default(),
-            superblocks: (dir.into(), Volumes::of(dir)?.superblocks()?),
+            dir: dir.into(),
             sessions: CopySessions::new(layer_set.folded),
             link: Default::default(),
             reader,

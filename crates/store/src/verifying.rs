@@ -33,7 +33,6 @@ impl Store {
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Verified> {
         let (lock, found) = DirectoryLock::of_store(dir, &Disk::read_only(), &Weak::new())?;
-        found.check_keeps_history()?;
         Superblock::verify(dir)?;
         Self::check_old_share(dir, holds)?;
         if let Some(verified) = verify_format_1(dir, progress)? {

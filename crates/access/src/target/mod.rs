@@ -7,7 +7,7 @@ use crate::stopped::open_unchanged;
 use anyhow::Context;
 use forkwood_client::{Client, ClientConfig};
 use forkwood_disk::Disk;
-use forkwood_store::{Options, Share, Store, has_markers};
+use forkwood_store::{Options, Share, Store};
 use forkwood_trees::{
     Answer, BlockNumber, Code, Error, ExpectedRoots, Genesis, Header, Op, Read, Result,
 };
@@ -45,12 +45,11 @@ impl Target {
         Ok(Self::Embedded { replicated: false, store, _copy: None })
     }
 
-    /// Opens a store to read it. It leaves a backup as it is, and upgrades nothing in place.
+    /// Opens a store to read it. It writes nothing there, and so upgrades nothing in place.
     pub fn unchanged(dir: &Path) -> Result<Self> {
         let mut reading = Options { disk: Disk::read_only(), ..Options::default() };
         let claim = reading.claim(dir)?;
-        let found = claim.inspect()?;
-        found.check_has_store()?;
+        claim.inspect()?.check_has_store()?;
         if forkwood_replica::backup::is_followed(dir) {
             eprintln!(
                 "This reads the backup's copy alone. `forkwood restore` adds its later blocks."
@@ -60,11 +59,6 @@ impl Target {
         let (store, copy) = if Store::needs_upgrade(dir) {
             let copy = TempDir::with_prefix("forkwood-")?;
             (open_unchanged(dir, reading, copy.path())?, Some(Arc::new(copy)))
-        } else if is_writable(dir) && !has_markers(dir)? && (found.is_a_servers() || !is_replicated)
-        {
-            // It may have crashed, and then has to finish what it was doing.
-            drop(claim);
-            (Store::open(dir, Options::default())?, None)
         } else {
             (Store::open(dir, reading)?, None)
         };

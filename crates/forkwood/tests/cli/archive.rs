@@ -1,7 +1,8 @@
 //! An archive follower answers at blocks that the others have pruned, and clients find it unasked.
 
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
-use forkwood_access::target::{Target, connect};
+use forkwood_access::target::connect;
+use forkwood_store::{Options, Store};
 use serde_json::{Value, json};
 
 /// Reads of every kind at each of the blocks, a fork of each, and its changes.
@@ -188,6 +189,7 @@ fn an_archive_that_is_down_is_remembered_by_restarted_and_new_servers_until_it_e
     shell.write("c/node-3/server.toml", config.replace("archive = true", ""));
     shell.move_history_in("c/node-3");
     std::fs::remove_dir_all(shell.path("c/node-3/data/archive")).unwrap();
+    shell.ok("adopt --no-history --data c/node-3/data");
     let mut ended = shell.serve("c/node-3");
     eventually("it serves", || status_of(&shell, 3)["ready"] == true);
     ended.kill().unwrap();
@@ -270,8 +272,7 @@ fn an_archive_that_is_the_only_voter_fills_holders_and_new_servers() {
     shell.commit_blocks(cluster, 21..=24);
     // The holder stops before the pin ends.
     servers.iter_mut().rev().for_each(|server| assert!(server.wait().unwrap().success()));
-    let read = Target::unchanged(&shell.path("new/node-1/data")).unwrap();
-    let Target::Embedded { store, .. } = read else { unreachable!() };
+    let store = Store::open(&shell.path("new/node-1/data"), Options::default()).unwrap();
     runtime.block_on(store.prune()).unwrap();
     drop(store);
     shell.sh("new/node-1/data/layers", "test $(ls | grep -c '^[0-9]') -ge 4");

@@ -210,7 +210,7 @@ fn a_server_fetches_the_windows_witnesses_and_the_last_that_has_them_stays_until
 fn with_two_spans() -> Shell {
     let shell = with_archives(1);
     shell.kill("c/node-2/pid");
-    shell.sh("c/node-2", "cp -rL data/archive . && rm -r data && mkdir data && mv archive data/");
+    shell.sh("c/node-2", "mv data/archive . && rm -r data && mkdir data && mv archive data/");
     shell.ok("adopt --gaps --data c/node-2/data");
     shell.commit_blocks(CLUSTER, 9..=16);
     until_status(&shell, 1, "folded", json!(15));
@@ -298,12 +298,15 @@ fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
     let shell = with_two_spans();
     shell.ok(&format!("backup {CLUSTER} --to b"));
     shell.ok("verify --data b");
-    let losses =
-        [("0", "blocks 0 to 7"), ("[0-9]*", "has had a history"), ("orders/[12]", "blocks 1 to 2")];
-    for (lost, words) in losses {
+    let losses = [
+        ("0", ["blocks 0 to 7"; 2]),
+        ("[0-9]*", ["has had a history", "--from lacks blocks 0 to "]),
+        ("orders/[12]", ["blocks 1 to 2"; 2]),
+    ];
+    for (lost, [of_verify, of_restore]) in losses {
         shell.sh("", &format!("rm -rf short && cp -r b short && rm -r short/archive/{lost}"));
-        shell.fails("verify --data short", &[words]);
-        shell.fails("restore --from short --data d", &[words]);
+        shell.fails("verify --data short", &[of_verify]);
+        shell.fails("restore --from short --data d", &[of_restore]);
     }
     assert!(!shell.ok("restore --from short b --data d").contains("no witness"));
 }

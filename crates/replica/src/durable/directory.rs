@@ -63,10 +63,3 @@ pub fn update(config: &ReplicaConfig, change: impl FnOnce(&mut Superblock)) -> R
 pub fn history_place(config: &ReplicaConfig) -> Result<HistoryPlace> {
     HistoryPlace::of(&config.data_dir, &config.cluster, config.id)
 }
-
-/// Leads an archive's directory to its history, before anything looks for that. It blocks.
-pub fn link_history(config: &ReplicaConfig) -> Result<()> {
-    let place = history_place(config)?;
-    place.take_over_from_old_release(&config.store.disk)?;
-    if config.store.archive || place.is_used()? { place.link(&config.store.disk) } else { Ok(()) }
-}

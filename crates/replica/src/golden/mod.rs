@@ -8,7 +8,7 @@ mod messages;
 use crate::durable::log::Log;
 use crate::schema::codec;
 use crate::schema::consensus::{Action, Entry, Leadership, LogId, MemberChange, Submission, Vote};
-use crate::schema::histories::Declared;
+use crate::schema::histories::{Declared, FirstIntake};
 use crate::schema::identities::IdentityEntry;
 use crate::schema::pins::{OldAuthorities, Pin, Pins};
 use crate::schema::position::Position;
@@ -59,10 +59,14 @@ fn actions() {
     let stock = Stock { blocks: [first..=first].into_iter().collect(), orders: <_>::default() };
     let declared = Declared { history: HistoryId(3), tip: first, stock };
     let written = declared.stock.blocks.clone();
+    let had = FirstIntake { folded: first, written: written.clone(), skipped: <_>::default() };
+    let had =
+        Action::HistoryHad { id: ServerId(4), declared: declared.clone(), intake: had.into() };
+    assert_stored_as(had, "0f04030901090a000901090a00");
     let (id, intake) =
         (ServerId(4), forkwood_store::Intake { folded: first, written, ..Default::default() });
     let has = Action::HistoryHas { id, declared: declared.clone(), intake: intake.into() };
-    assert_stored_as(has, "0f04030901090a000901090a000000");
+    assert_stored_as(has, "1204030901090a000901090a000000");
     let (history, blocks) = (declared.history, declared.stock.blocks.clone());
     assert_stored_as(Action::HistoryTakes { id, history, blocks }, "10040301090a");
     assert_stored_as(Action::Archived { id, declared }, "0904030901090a00");

@@ -78,6 +78,7 @@ pub fn found_with(
         claim.begin(Work::Found, "")?;
         return mark_as_own(config).and_then(|()| claim.finish());
     }
+    history_place(config)?.find(&claim.disk)?;
     // Earlier releases left nothing else to know a follower by.
     let had = Position::of_stamp(&Store::stamp_in(dir, &options)?, config);
     if had.is_ok_and(|position| position.applied() > 1) {

@@ -37,8 +37,10 @@ const LAST_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<Holding>> {
     let config = node.config.clone();
     let had_a_state = blocking(move || {
+        let history = directory::history_place(&config)?;
+        history.find(&config.store.disk)?;
         directory::check_is_own(&config)?;
-        directory::link_history(&config)?;
+        history.settle(&config.store.disk, config.store.archive)?;
         finish_copy(&config.data_dir, &config.store)?;
         Inspected::of(&config.data_dir)?.has_had_a_store()
     })

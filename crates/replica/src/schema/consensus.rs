@@ -93,11 +93,11 @@ pub enum Action {
         id: ServerId,
         address: String,
     },
-    /// An archive says what it has.
-    HistoryHas {
+    /// Only in logs that commit f2ffe7c2 wrote. It is `HistoryHas` with three fields of the intake.
+    HistoryHad {
         id: ServerId,
         declared: super::histories::Declared,
-        intake: Box<forkwood_store::Intake>,
+        intake: Box<super::histories::FirstIntake>,
     },
     /// An archive names the blocks that its history is about to take.
     HistoryTakes {
@@ -109,6 +109,12 @@ pub enum Action {
     RaiseClusterVersion {
         attempt: AttemptId,
         version: forkwood_store::ClusterVersion,
+    },
+    /// An archive says what it has.
+    HistoryHas {
+        id: ServerId,
+        declared: super::histories::Declared,
+        intake: Box<forkwood_store::Intake>,
     },
 }
 
@@ -142,6 +148,7 @@ impl Action {
             | Self::SetArchive { .. }
             | Self::ArchivedFrom { .. }
             | Self::Archived { .. }
+            | Self::HistoryHad { .. }
             | Self::HistoryHas { .. }
             | Self::HistoryTakes { .. }
             | Self::Custody(_)

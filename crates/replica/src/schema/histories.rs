@@ -21,6 +21,14 @@ impl Declared {
     }
 }
 
+/// An [`Intake`] as commit f2ffe7c2 logged it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FirstIntake {
+    pub folded: BlockNumber,
+    pub written: BlockSet,
+    pub skipped: BlockSet,
+}
+
 /// Each history that one server has run with. The present one is taken to have every block to come.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Histories(BTreeMap<HistoryId, Account>);
@@ -55,7 +63,8 @@ impl Account {
     /// With all that may have gone into the history, whether or not its spans still show that. A
     /// store folds only what its history has, and an empty disk cannot say where the old one ended.
     fn taking_in(mut self, now: &Intake) -> Self {
-        let since = BlockSet::after(self.folded.unwrap_or(now.folded));
+        // Releases up to 0.5.0 logged no fold, so a gap that they have not logged may be a loss.
+        let since = self.folded.map_or(BlockSet::since(BlockNumber::default()), BlockSet::after);
         let passed = since.without(&BlockSet::after(now.folded)).within(&self.stock.blocks);
         self.written = self.written.with(&now.written);
         self.announced = self.announced.with(&now.announced);
@@ -95,7 +104,8 @@ impl Histories {
     pub fn after(&self, declared: &Declared, intake: Option<&Intake>) -> Self {
         let Declared { history, tip, stock } = declared;
         let (mut all, future) = (self.other_than(*history), Stock::of(BlockSet::after(*tip)));
-        let before = self.0.get(history).cloned().unwrap_or_default();
+        let untold = || intake.and(self.untold_account(declared));
+        let before = self.0.get(history).cloned().or_else(untold).unwrap_or_default();
         let before = intake.into_iter().fold(before, Account::taking_in);
         let shown = stock.with(&future);
         let lost = before.written.with(&before.passed).without(&shown.blocks);
@@ -112,6 +122,21 @@ impl Histories {
         });
         all.insert(*history, Account { stock: shown.with(&cut), hidden, ..before });
         Self(all)
+    }
+
+    /// [`Histories::after`] as commit f2ffe7c2 applied it, which believed all of a first intake.
+    pub fn after_first_intake(mut self, declared: &Declared, intake: &FirstIntake) -> Self {
+        let FirstIntake { folded, written, skipped } = intake.clone();
+        self.0.entry(declared.history).or_default().folded.get_or_insert(folded);
+        self.after(declared, Some(&Intake { folded, written, skipped, ..Intake::default() }))
+    }
+
+    /// If this is the history of an archive that has logged no block: all from its first.
+    fn untold_account(&self, Declared { history, stock, .. }: &Declared) -> Option<Account> {
+        let is_untold = self.0.get(&UNTOLD).is_some_and(|it| it.stock.orders.is_empty());
+        let first =
+            stock.blocks.first().filter(|_| is_untold && *history == HistoryId::default())?;
+        Some(Account::of(Stock { blocks: BlockSet::since(first), ..Stock::default() }))
     }
 
     /// A history that has yet to say what it has repeats this when it does.
@@ -246,6 +271,23 @@ mod tests {
             let gone_back = fed(&known, NONE, &[(0, tip)]);
             assert!(!has(&fed(&gone_back, &[(20, 58)], &[(0, 39), (57, 60)]), 50));
         }
+    }
+
+    #[test]
+    fn a_gap_that_an_earlier_release_has_not_logged_is_doubted() {
+        let (cut, all) = (declared(0, &[(2, 6), (17, 20)]), BlockSet::since(BlockNumber(0)));
+        let of_0_5_0 = |ranges| Histories::default().after(&declared(0, ranges), None);
+        let (folded, written) = (BlockNumber(17), cut.stock.blocks.clone());
+        let intake = Intake { folded, written: written.clone(), ..Intake::default() };
+        for known in [Histories::untold(), Histories::since(BlockNumber(2)), of_0_5_0(&[(2, 9)])] {
+            let doubted = known.after(&cut, Some(&intake));
+            assert!(has(&doubted, 10) && !has(&doubted, 1));
+            let adopted = Intake { skipped: all.clone(), ..intake.clone() };
+            assert!(!has(&doubted.after(&cut, Some(&adopted)), 10));
+            let first = FirstIntake { folded, written: written.clone(), skipped: <_>::default() };
+            assert!(!has(&known.after_first_intake(&cut, &first), 10), "an old log replays alike");
+        }
+        assert!(!has(&of_0_5_0(&[(2, 6), (17, 18)]).after(&cut, Some(&intake)), 10));
     }
 
     #[test]

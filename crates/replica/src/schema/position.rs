@@ -14,9 +14,7 @@ use crate::{
     },
 };
 use forkwood_control::{Custody, Limit, Map};
-use forkwood_store::{
-    BlockSet, ClusterVersion, Command, Floor, Intake, Inventory, Setting, Stock, Store,
-};
+use forkwood_store::{BlockSet, ClusterVersion, Command, Floor, Inventory, Setting, Stock, Store};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use openraft::{BasicNode, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
@@ -274,11 +272,15 @@ impl Position {
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::Archived { id, declared }) => {
-                next.note_history(*id, declared, None);
+                next.note_history(*id, |known| known.after(declared, None));
+                Cow::Owned(Command::Nothing)
+            }
+            Some(Action::HistoryHad { id, declared, intake }) => {
+                next.note_history(*id, |known| known.after_first_intake(declared, intake));
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::HistoryHas { id, declared, intake }) => {
-                next.note_history(*id, declared, Some(intake));
+                next.note_history(*id, |known| known.after(declared, Some(intake)));
                 Cow::Owned(Command::Nothing)
             }
             Some(Action::HistoryTakes { id, history, blocks }) => {
@@ -378,9 +380,9 @@ impl Position {
         leaps::numbers_between(self.last, next)
     }
 
-    fn note_history(&mut self, id: ServerId, declared: &Declared, intake: Option<&Intake>) {
+    fn note_history(&mut self, id: ServerId, change: impl FnOnce(Histories) -> Histories) {
         let known = self.registry.histories_of(id).unwrap_or_default();
-        self.registry.histories.insert(id, known.after(declared, intake));
+        self.registry.histories.insert(id, change(known));
         self.registry.archived_from.remove(&id);
     }
 

@@ -2,7 +2,7 @@
 
 use super::Archive;
 use crate::inventory::{BlockSet, HistoryId, Intake, Inventory};
-use crate::superblock::{Place, Superblock};
+use crate::superblock::{History, Place, Superblock};
 use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Result};
 use itertools::Itertools;
@@ -12,11 +12,20 @@ impl Archive {
     /// A history that has no span yet gets a new id, so that it never passes for the one whose
     /// volume is not mounted.
     pub(super) fn identify(disk: &Disk, data_dir: &Path) -> Result<HistoryId> {
-        if !disk.is_read_only() && !Self::exists(data_dir)? {
-            let place = Place::History;
-            Superblock::next_in(data_dir, place)?.save_in(disk, &place.within(data_dir))?;
+        let writes = !disk.is_read_only();
+        if writes && !Self::exists(data_dir)? {
+            Superblock::next_in(data_dir, Place::History)?.create(disk, data_dir)?;
+        } else if writes && Superblock::of(data_dir, Place::History)?.is_none() {
+            let first = Self::first_superblock(data_dir)?;
+            first.keep(data_dir);
+            let _a_full_disk_still_serves = first.create(disk, data_dir);
         }
         Ok(HistoryId(Self::superblock(data_dir)?.disk))
+    }
+
+    /// For a history that has spans and none, as one from before release 0.5.0 does.
+    pub(crate) fn first_superblock(data_dir: &Path) -> Result<Superblock> {
+        Ok(Superblock { disk: 0, ..Superblock::next_in(data_dir, Place::History)? })
     }
 
     /// It is blank if the history is from before release 0.5.0.
@@ -24,14 +33,41 @@ impl Archive {
         Ok(Superblock::of(data_dir, Place::History)?.unwrap_or_default())
     }
 
-    pub(crate) fn is_to_move(data_dir: &Path) -> Result<bool> {
-        let history = || Superblock::of(data_dir, Place::History);
-        Ok(Self::exists(data_dir)? && history()?.is_none_or(|it| it.is_to_move))
+    fn data_dir(&self) -> &Path {
+        self.dir.parent().expect("it was joined to a directory")
+    }
+
+    /// Has the data directory miss the spans from now on, if there are any.
+    pub(super) fn note_spans(&self) -> Result<()> {
+        let dir = self.data_dir();
+        let own = Superblock::of_directory(dir)?;
+        let due = (History::Kept, Self::superblock(dir)?.number > 0);
+        if self.disk.is_read_only()
+            || (own.history, own.history_has_superblock) == due
+            || !Self::exists(dir)?
+        {
+            return Ok(());
+        }
+        let note = |it: &mut Superblock| (it.history, it.history_has_superblock) = due;
+        match Superblock::update(&self.disk, (dir, Place::Data), note) {
+            Err(_a_full_disk_still_serves) if own.history == History::Kept => Ok(()),
+            noted => noted.map(drop),
+        }
+    }
+
+    /// Comes before the archive itself sets a span aside. If that is its last, none is missing.
+    pub(super) fn note_leaving(&self, origin: BlockNumber) -> Result<()> {
+        let names = self.disk.list(&self.dir)?;
+        if names.iter().any(|name| super::is_a_span(name) && *name != origin.to_string()) {
+            return Ok(());
+        }
+        let at = (self.data_dir(), Place::Data);
+        Superblock::update(&self.disk, at, |it| it.history = History::New).map(drop)
     }
 
     /// Notes that `block` has its order here, and returns the oldest that ever had.
     pub fn note_order(&self, block: Option<BlockNumber>) -> Result<Option<BlockNumber>> {
-        let data_dir = self.dir.parent().expect("it was joined to a directory");
+        let data_dir = self.data_dir();
         let noted = Self::superblock(data_dir)?.first_order;
         if block.is_none_or(|it| noted.is_some_and(|noted| noted <= it)) {
             return Ok(noted);

@@ -96,7 +96,7 @@ impl Archive {
     pub fn exists(data_dir: &Path) -> Result<bool> {
         match Disk::read_only().list(&data_dir.join(ARCHIVE)) {
             Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
-            names => Ok(names?.iter().any(|name| number_in(name).is_some())),
+            names => Ok(names?.iter().any(|name| is_a_span(name))),
         }
     }
 
@@ -146,7 +146,7 @@ impl Archive {
             return Err(Code::InvalidArgument.because(why));
         }
         strangers.into_iter().try_for_each(|(origin, _)| archive.set_aside(origin))?;
-        Ok(archive)
+        archive.note_spans().map(|()| archive)
     }
 
     fn open_spans(&self, state: DiskState) -> Result<Vec<Arc<Span>>> {
@@ -212,6 +212,7 @@ impl Archive {
         if self.disk.is_read_only() {
             return Ok(());
         }
+        self.note_leaving(origin)?;
         self.rename_aside(&self.dir_of(origin))
     }
 
@@ -254,7 +255,7 @@ impl Archive {
         self.put(held.clone(), &[]);
         self.unopened.lock().remove(&origin);
         self.awaited.lock().retain(|span| span.origin() != origin);
-        Ok(held)
+        self.note_spans().map(|()| held)
     }
 
     /// Makes `span`, which is held, the one that new blocks go to. It must go on from the one that
@@ -427,6 +428,11 @@ impl Archive {
 fn reader_among(held: &[Held], block: BlockNumber) -> Option<&Held> {
     let readers = held.iter().filter(|held| held.reads(block));
     readers.max_by_key(|held| (held.lasting_damage().is_none(), held.span.is_sound()))
+}
+
+/// One that is renewed counts from before the old one is set aside.
+fn is_a_span(name: &str) -> bool {
+    number_in(name.trim_end_matches(".new")).is_some()
 }
 
 fn number_in(name: &str) -> Option<BlockNumber> {

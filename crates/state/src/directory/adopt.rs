@@ -9,7 +9,7 @@ use forkwood_trees::{Code, Result};
 impl Claim {
     /// No word of an operator's lets a program into a volume that a later release has barred.
     fn check_is_not_barred(&self) -> Result<()> {
-        PLACES.iter().try_for_each(|it| Superblock::version_in(&it.within(&self.dir)).map(drop))
+        PLACES.into_iter().try_for_each(|it| Superblock::version_of(&self.dir, it).map(drop))
     }
 
     /// The volumes that are in the directory now are its own.
@@ -18,14 +18,17 @@ impl Claim {
         let (disk, dir) = (&self.disk, &*self.dir);
         for place in [Place::Data, Place::History] {
             if Superblock::is_lost_in(&place.within(dir)) {
-                Superblock::next_in(dir, place)?.save_in(disk, &place.within(dir))?;
+                Superblock::next_in(dir, place)?.create(disk, dir)?;
             }
+        }
+        if Archive::exists(dir)? && Superblock::of(dir, Place::History)?.is_none() {
+            Archive::first_superblock(dir)?.create(disk, dir)?;
         }
         let own = Superblock::update(disk, (dir, Place::Data), |_| ())?;
         for place in TIED {
             if place.within(dir).try_exists()? {
-                let adopted = Superblock { disk: own.disk, ..Superblock::next_in(dir, place)? };
-                adopted.save_in(disk, &place.within(dir))?;
+                Superblock { disk: own.disk, ..Superblock::next_in(dir, place)? }
+                    .create(disk, dir)?;
             }
         }
         Superblock::update(disk, (dir, Place::Data), |it| it.has_volumes = true).map(drop)

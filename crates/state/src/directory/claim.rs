@@ -3,7 +3,7 @@
 use super::volumes::{Volumes, not_written_here};
 use super::{CHAIN, CHAIN_DRAFT, EXTENTS, Inspected, OTHER_NAMES, RAFT, VOLUMES, Work, entries};
 use crate::archive::ARCHIVE;
-use crate::superblock::{Place, Superblock};
+use crate::superblock::{Owner, Place, Superblock};
 use forkwood_disk::{Anchor, Disk, Fence, Scratch, is_dir};
 use forkwood_trees::{Code, Error, Result};
 use std::path::{Path, PathBuf};
@@ -26,6 +26,9 @@ pub struct Claim {
     /// Whether a store is open, or being made or changed, under this claim.
     is_lent: AtomicBool,
     work: OnceLock<Work>,
+    may_lack_history: AtomicBool,
+    /// Only a writer has one.
+    _owner: Option<Arc<Owner>>,
 }
 
 impl Drop for Claim {
@@ -45,13 +48,22 @@ impl Claim {
         let (disk, file) = (disk.anchored(&anchor), anchor.file());
         let locked = if disk.is_read_only() { file.try_lock_shared() } else { file.try_lock() };
         locked.map_err(|error| in_use(dir, &error))?;
-        let (is_lent, work) = Default::default();
-        Ok(Arc::new(Self { disk, dir: dir.into(), anchor, is_lent, work }))
+        let (is_lent, work, may_lack_history) = Default::default();
+        let (_owner, dir) = ((!disk.is_read_only()).then(|| Owner::new(dir)), dir.into());
+        Ok(Arc::new(Self { disk, dir, anchor, is_lent, work, may_lack_history, _owner }))
+    }
+
+    /// Lets the directory be read although it has lost its history. The reader must name that loss.
+    #[doc(hidden)]
+    pub fn read_without_history(&self) {
+        assert!(self.disk.is_read_only(), "a writer would begin another history");
+        self.may_lack_history.store(true, SeqCst);
     }
 
     /// The directory as it is now. It refuses unfinished work that is not this claim's own.
     pub fn inspect(&self) -> Result<Inspected> {
-        let found = Inspected::of(&self.dir)?;
+        let mut found = Inspected::of(&self.dir)?;
+        found.may_lack_history = self.may_lack_history.load(SeqCst);
         if self.work.get().is_none() {
             found.check_is_finished()?;
         }
@@ -149,6 +161,7 @@ impl Claim {
         }
         disk.sync_dir(dir)?;
         if !names.is_empty() {
+            Superblock::remove(disk, dir, Place::History)?;
             disk.remove(&history.join(OWN_HISTORY))?;
             disk.sync_dir(&history)?;
         }

@@ -78,6 +78,7 @@ pub struct Inspected {
     pub unfinished: Option<(Work, String)>,
     /// What it says of itself. That is blank if it has none.
     pub superblock: Superblock,
+    pub(super) may_lack_history: bool,
     dir: PathBuf,
     names: Vec<String>,
     empty_volumes: Vec<&'static str>,
@@ -112,8 +113,15 @@ impl Inspected {
             () if names.is_empty() && superblock.server.is_none() => Contents::Empty,
             () => Contents::OtherFiles,
         };
-        let mut found =
-            Self { contents, unfinished: None, superblock, dir: dir.into(), names, empty_volumes };
+        let mut found = Self {
+            contents,
+            unfinished: None,
+            superblock,
+            may_lack_history: false,
+            dir: dir.into(),
+            names,
+            empty_volumes,
+        };
         found.unfinished = found.read_marker()?;
         Ok(found)
     }
@@ -149,7 +157,9 @@ impl Inspected {
 
     /// The user whom its store belongs to.
     pub fn owner(&self) -> Result<u32> {
-        self.check_has_store()?;
+        if self.contents != Contents::Store {
+            self.check_has_store()?;
+        }
         Ok(self.dir.join(CHAIN).metadata()?.uid())
     }
 
@@ -260,26 +270,36 @@ impl Inspected {
                 return Err(self.refusal(&why));
             }
         }
-        let _is_no_other_kind_of_volume = Superblock::of(&self.dir, Place::History)?;
-        if Archive::exists(&self.dir)? {
-            Archive::check_has_no_strangers(&self.dir)?;
-        }
-        match self.empty_volumes.contains(&ARCHIVE) {
-            true => self.check_keeps_history(),
-            false => Ok(()),
-        }
+        self.check_keeps_history()
     }
 
-    /// Refuses a directory that has had a history, and has none.
-    pub fn check_keeps_history(&self) -> Result<()> {
-        if self.superblock.history == History::Kept && !Archive::exists(&self.dir)? {
+    /// Whether it has had a history which its operator has not given up, and has none.
+    pub fn has_lost_history(&self) -> Result<bool> {
+        Ok(self.superblock.history == History::Kept && !Archive::exists(&self.dir)?)
+    }
+
+    /// Only the operator's word ends or replaces a history, so every opener passes through this.
+    fn check_keeps_history(&self) -> Result<()> {
+        let (dir, its) = (self.dir.display(), Superblock::of(&self.dir, Place::History)?);
+        if self.has_lost_history()? && !self.may_lack_history {
             return Err(self.refusal(&format!(
-                "has had a history, but {ARCHIVE}/ has none. Mount that volume; to go on without \
-                 the history, run `forkwood adopt --no-history --data {}`",
-                self.dir.display()
+                "has had a history, but {ARCHIVE}/ has none. Mount that volume, or put back its \
+                 link or its numbered directories; to go on without the history, run `forkwood \
+                 adopt --no-history --data {dir}`"
             )));
         }
-        Ok(())
+        if !Archive::exists(&self.dir)? {
+            return Ok(());
+        }
+        let Superblock { history, history_has_superblock, .. } = self.superblock;
+        if its.is_none() && history == History::Kept && history_has_superblock {
+            return Err(self.refusal(&format!(
+                "has had a history, but its {ARCHIVE}/ is another, or has lost its superblock. \
+                 Mount its own volume. If this is its own, run `forkwood adopt --volumes --data \
+                 {dir}`"
+            )));
+        }
+        Archive::check_has_no_strangers(&self.dir)
     }
 
     /// For a server that finds no chain file that it can read: refuses a directory with anything
@@ -345,17 +365,6 @@ impl Inspected {
             server if self.superblock.server == Some(server) => Ok(()),
             server => Volumes::of(&self.dir)?.pass_to(disk, server),
         }
-    }
-
-    /// Records whether the store has a history, for [`Inspected::check_is_mounted`].
-    #[doc(hidden)]
-    pub fn mark_history(&self, disk: &Disk, has_history: bool) -> Result<()> {
-        let was_kept = Superblock::of_directory(&self.dir)?.history == History::Kept;
-        if disk.is_read_only() || has_history == was_kept {
-            return Ok(());
-        }
-        let history = if has_history { History::Kept } else { History::Ended };
-        Superblock::update(disk, (&self.dir, Place::Data), |it| it.history = history).map(drop)
     }
 
     fn has(&self, name: &str) -> bool {

@@ -171,8 +171,8 @@ impl Volumes {
         // Meanwhile they are tied by their disk alone, whichever server the directory names.
         let own = self.update(disk, |_| ())?;
         for found in self.tied().filter(|it| is_anothers(it)) {
-            let untied = Superblock { disk: own.disk, server: None, ..found.clone() };
-            untied.save_in(disk, &found.place.within(&self.dir))?;
+            let untie = |it: &mut Superblock| (it.disk, it.server) = (own.disk, None);
+            Superblock::update(disk, (&self.dir, found.place), untie)?;
         }
         self.update(disk, |it| it.server = Some(server)).map(drop)
     }
@@ -214,11 +214,14 @@ impl Volumes {
                 Superblock { disk: id, server, user, ..Superblock::next_in(&self.dir, *place)? };
             // A new one is made aside, or a crash could leave what passes for a mount point.
             let draft = self.dir.join(format!("{DRAFT}{}", place.name()));
-            let at = if path.try_exists()? { path } else { &draft };
-            disk.create_dir(at)?;
-            due.save_in(disk, at)?;
-            if at == &draft {
+            if path.try_exists()? {
+                disk.create_dir(path)?;
+                due.create(disk, &self.dir)?;
+            } else {
+                disk.create_dir(&draft)?;
+                let saved = due.save_in(disk, &draft)?;
                 disk.rename(&draft, path)?;
+                saved.keep(&self.dir);
             }
         }
         disk.sync_dir(&self.dir)?;
@@ -230,9 +233,9 @@ impl Volumes {
         match self.own.server {
             // Extents that a restore keeps stay barred to earlier programs.
             None if !self.own.version.is_first() && self.dir.join(EXTENTS).try_exists()? => {
-                Superblock::new(Place::Data).at_least(self.own.version).save_in(disk, &self.dir)
+                Superblock::next_in(&self.dir, Place::Data)?.create(disk, &self.dir)
             }
-            None => Superblock::remove_from(disk, &self.dir),
+            None => Superblock::remove(disk, &self.dir, Place::Data),
             Some(_) => {
                 let forget =
                     |it: &mut Superblock| (it.has_volumes, it.history) = Default::default();
@@ -243,12 +246,12 @@ impl Volumes {
 
     /// Deletes what [`Volumes::check_are_own`] has passed, and then the superblocks.
     pub(super) fn empty(&self, disk: &Disk) -> Result<()> {
-        for Volume { path, files, .. } in &self.volumes {
+        for Volume { place, path, files, .. } in &self.volumes {
             files.iter().try_for_each(|name| disk.remove_all(&path.join(name)))?;
             if !files.is_empty() {
                 disk.sync_dir(path)?;
             }
-            Superblock::remove_from(disk, path)?;
+            Superblock::remove(disk, &self.dir, *place)?;
         }
         self.disown(disk)
     }

@@ -6,12 +6,11 @@
 //! A format of a later version is written only once [`raise_version`] has returned.
 
 pub mod format_1;
-mod history_move;
 pub mod untied;
 
 use crate::chain_log::ChainLog;
 use crate::directory::{CHAIN, Volumes};
-use crate::superblock::{Place, Superblock, UPDATING, markers};
+use crate::superblock::{Place, Superblock, markers};
 use crate::version::ClusterVersion;
 use forkwood_disk::Disk;
 use forkwood_trees::Result;
@@ -36,17 +35,12 @@ pub fn raise_version(disk: &Disk, dir: &Path, version: ClusterVersion) -> Result
 
 /// A volume may outlive its directory, so each gets the directory's version.
 fn save_superblocks(disk: &Disk, dir: &Path) -> Result<Vec<Superblock>> {
-    let _alone = UPDATING.lock();
     // A volume's markers are read with its directory's, which is the last of these.
     let all = Volumes::of(dir)?.superblocks()?;
     let version = all.last().map(|own| own.version).unwrap_or_default();
-    let save = |it: &Superblock| it.clone().at_least(version).save_in(disk, &it.place.within(dir));
-    all.iter().try_for_each(save).map(|()| all)
-}
-
-/// Whether a writer's opening would bar `dir` to the release that has last used it.
-pub fn has_markers(dir: &Path) -> Result<bool> {
-    markers::are_in(dir)
+    all.iter().for_each(|it| it.keep(dir));
+    let raise = |it: &mut Superblock| it.version = it.version.max(version);
+    all.iter().map(|it| Superblock::update(disk, (dir, it.place), raise)).collect()
 }
 
 /// Replaces markers by superblocks, and writes again a slot that is lost or damaged. Neither changes
@@ -54,7 +48,7 @@ pub fn has_markers(dir: &Path) -> Result<bool> {
 pub fn write_superblocks(disk: &Disk, dir: &Path) {
     let write = || -> Result<()> {
         let all = save_superblocks(disk, dir)?;
-        if has_markers(dir)? {
+        if markers::are_in(dir)? {
             // Without them, those releases would take any volume for their own.
             ChainLog::bar_earlier_releases(disk, &dir.join(CHAIN))?;
         }

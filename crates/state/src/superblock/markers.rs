@@ -89,7 +89,7 @@ pub(super) fn read(dir: &Path, place: Place) -> Result<Option<Superblock>> {
             let id = markers.after(HISTORY_ID).find_map(hex);
             let firsts = markers.after(FIRST_ORDER).filter_map(|block| block.parse().ok());
             let first_order = firsts.min().map(BlockNumber);
-            Some(Superblock { disk: id.unwrap_or(0), is_to_move: id.is_none(), first_order, ..new })
+            Some(Superblock { disk: id.unwrap_or(0), first_order, ..new })
         }
         _ if ties.is_empty() => None,
         _ => {

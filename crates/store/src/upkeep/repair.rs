@@ -3,6 +3,7 @@
 use crate::{Inner, Store, archiving::Archived};
 use forkwood_sched::{self as sched, rest};
 use forkwood_state::budgets::rest_for;
+use forkwood_state::superblock::Superblock;
 use forkwood_transfer::donors::Donors;
 use forkwood_transfer::peers::Link;
 use forkwood_transfer::repair::{Repair, Unrepaired};
@@ -144,11 +145,7 @@ impl Inner {
 
     /// Writes each superblock, the `chain` file and each layer again, if it has been deleted or replaced.
     fn put_back_lost_files(&self) -> Result<()> {
-        let (dir, superblocks) = &self.superblocks;
-        let options = &self.forest.options;
-        for superblock in superblocks {
-            let _no_read_needs_it = superblock.put_back(&options.disk, dir, options.version.get());
-        }
+        let _no_read_needs_it = Superblock::put_back(&self.forest.options.disk, &self.dir);
         let mut files = u64::from(self.chain_log.put_back()?);
         let layer_set = self.forest.layer_set.load_full();
         for lost in layer_set.layers.values().filter(|it| !self.layer_files.has(it)) {

@@ -55,10 +55,9 @@ pub async fn copy_archive(
         if offers.is_empty() {
             return Ok(false);
         }
-        let (lock, found) = options.lock_store(&dir)?;
+        let (lock, _) = options.lock_store(&dir)?;
         lock.begin_history()?;
         let disk = options.disk;
-        found.mark_history(&disk, Archive::exists(&dir)?)?;
         let store = OfflineStore::open(&disk, &dir)?;
         let archive = &Archive::open(&disk, &dir, store.state())?;
         let chain = &store.chain;

@@ -33,11 +33,12 @@ impl Source {
     fn claim(dir: &Path) -> Result<Self> {
         let mut reading = reading();
         let checked = reading.claim(dir).and_then(|claim| {
+            claim.read_without_history();
             let found = claim.inspect()?;
             if found.contents != Contents::Remains(vec![EXTENTS]) {
                 found.check_has_store()?;
             }
-            found.check_keeps_history().map(|()| claim)
+            Ok(claim)
         });
         let claim = checked.with_context(|| {
             format!("{} holds no complete backup, and no stopped server's data", dir.display())

@@ -5,7 +5,7 @@ use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use serde_json::{Value, json};
 
 /// Only server 2, which is dead, has the blocks before 7.
-fn with_a_dead_archive() -> Shell {
+pub fn with_a_dead_archive() -> Shell {
     let shell = Shell::with_cluster("--voters 1 --archives 1 --history-blocks 2");
     shell.commit_blocks(CLUSTER, 1..=8);
     eventually("it has archived them", || archives(&shell, "folded") == 7);
@@ -13,7 +13,7 @@ fn with_a_dead_archive() -> Shell {
     shell
 }
 
-fn error_at_block_3(shell: &Shell, cluster: &str) -> Value {
+pub fn error_at_block_3(shell: &Shell, cluster: &str) -> Value {
     shell.script(cluster, &[json!({"op": "roots", "block": 3})])[0]["error"].clone()
 }
 

@@ -82,7 +82,9 @@ fn a_server_that_started_on_an_empty_mount_point_stops_at_the_mount_and_loses_no
     shell.commit_blocks(CLUSTER, 1..=6);
     for (id, blocks) in [(1, 7..=10), (4, 11..=14)] {
         let (node, last) = (format!("c/node-{id}"), *blocks.end());
-        let [volume, mount_point] = ["volume", "empty"].map(|it| shell.path(format!("{it}-{id}")));
+        let [volume, mount_point] =
+            ["volume", "empty"].map(|it| shell.path(format!("{it}-{id}/data")));
+        shell.sh("", &format!("mkdir volume-{id} empty-{id}"));
         let mount = |target| {
             std::os::unix::fs::symlink(target, shell.path("link")).unwrap();
             fs::rename(shell.path("link"), shell.path(&node).join("data")).unwrap();

@@ -5,6 +5,7 @@ mod full_disks;
 mod healing;
 mod histories;
 mod late_mounts;
+mod lost_histories;
 mod owners;
 mod reading;
 mod superblocks;

@@ -1,9 +1,10 @@
 //! Reading a stopped server's directory takes nothing from it.
 
-use super::stop;
+use super::{files, histories::with_a_dead_archive, stop};
 use crate::support::{CLUSTER, Shell};
 use forkwood_access::target::{Target, connect};
 use forkwood_store::{Options, Store};
+use serde_json::json;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_keeps_its_holders_layers_and_starts_without_them_until_it_is_spread() {
@@ -17,7 +18,7 @@ async fn a_voter_keeps_its_holders_layers_and_starts_without_them_until_it_is_sp
     let (data, layer) = (shell.path("c/node-1/data"), shell.path("c/node-1/data/layers/2"));
     assert!(layer.exists());
     let Target::Embedded { store, .. } = Target::unchanged(&data).unwrap() else { unreachable!() };
-    store.prune().await.unwrap();
+    store.prune().await.unwrap_err();
     assert!(layer.exists(), "reading has folded it");
     drop(store);
 
@@ -32,4 +33,23 @@ async fn a_voter_keeps_its_holders_layers_and_starts_without_them_until_it_is_sp
     assert!(!layer.exists());
     shell.ok("cluster up --dir c");
     shell.commit_blocks(CLUSTER, 7..=7);
+}
+
+#[test]
+fn a_command_that_reads_a_killed_server_writes_nothing() {
+    let shell = with_a_dead_archive();
+    shell.kill("c/node-1/pid");
+    for (node, blocks) in [("c/node-1", 0..0), ("c/node-2", 0..7)] {
+        // A writer would mend this.
+        shell.sh(node, "rm data/superblock-1");
+        let (before, data) = (files(&shell, node), format!("--data {node}/data"));
+        shell.ok(&format!("export {data} --to leaves"));
+        let tip = shell.script(&data, &[json!({"op": "tip"})])[0]["block"].as_u64().unwrap();
+        let low_leaf = |block| json!({"op": "low_leaf", "block": block, "tree": "nullifiers", "key": "0x1234"});
+        for answer in shell.script(&data, &Vec::from_iter(blocks.chain([tip]).map(low_leaf))) {
+            assert!(answer.get("error").is_none(), "{answer}");
+        }
+        assert!(files(&shell, node) == before);
+        shell.sh("", "rm -r leaves");
+    }
 }

@@ -2,7 +2,8 @@
 
 use super::{archives, assert_does_not_start, files, stop};
 use crate::support::{CLUSTER, Shell, eventually};
-use forkwood_store::superblock::Superblock;
+use forkwood_store::superblock::{History, Place, Superblock};
+use forkwood_store::{Claim, Options, Store};
 use serde_json::{Value, json};
 use std::{fs, os::unix::fs::MetadataExt};
 
@@ -50,6 +51,73 @@ fn damaged_slots_are_written_again_unless_nothing_is_left_of_either() {
         stop(&shell);
         shell.ok(&verify);
     }
+}
+
+#[test]
+fn a_stale_slot_never_counts() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data data", 1..=1);
+    let (data, slot) = (shell.path("data"), |slot| shell.path(format!("data/superblock-{slot}")));
+    let stale = fs::read(slot(0)).unwrap();
+    let open =
+        || drop(Store::open(&data, Options { archive: true, ..Options::default() }).unwrap());
+    open();
+    let newer = fs::read(slot(0)).unwrap();
+    for at in [0, 1] {
+        fs::write(slot(at), &stale).unwrap();
+        assert_eq!(Superblock::of_directory(&data).unwrap().history, History::Kept);
+        // A crash leaves the second behind, and never the first.
+        assert_eq!(shell.output("verify --data data", b"").status.success(), at == 1);
+        open();
+        assert!([0, 1].iter().all(|at| fs::read(slot(*at)).unwrap() == newer));
+    }
+}
+
+#[test]
+fn the_owner_of_a_directory_makes_up_none_for_one_that_is_lost() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data data", 1..=1);
+    let (data, mut options) = (shell.path("data"), Options { archive: true, ..Options::default() });
+    let claim = options.claim(&data).unwrap();
+    drop(Store::open(&data, options).unwrap());
+    let places = [Place::Data, Place::Base, Place::Layers, Place::History];
+    let ids = || places.map(|place| Superblock::of(&data, place).unwrap().map(|it| it.disk));
+    let before = ids();
+    shell.sh("data", "rm superblock-? */superblock-?");
+    for place in places {
+        Superblock::update(&claim.disk, (&data, place), |_| ()).unwrap();
+    }
+    drop(claim);
+    assert_eq!(ids(), before);
+
+    shell.sh("data", "rm archive/superblock-?");
+    let claim = Claim::new(&data, &Options::default().disk).unwrap();
+    Superblock::update(&claim.disk, (&data, Place::History), |_| ()).unwrap_err();
+}
+
+#[test]
+fn a_history_that_has_lost_both_slots_is_not_taken_for_one_that_never_had_any() {
+    let shell = with_an_archive(2);
+    shell.commit_blocks(CLUSTER, 1..=6);
+    stop(&shell);
+    shell.sh(DATA, "rm archive/superblock-?");
+    shell.fails(&format!("verify --data {DATA}"), &["adopt --volumes"]);
+    assert_does_not_start(&shell, "c/node-2", "adopt --volumes");
+    shell.ok(&format!("adopt --volumes --data {DATA}"));
+    shell.ok("cluster up --dir c");
+    assert_eq!(error_at(&shell, 1), Value::Null);
+}
+
+/// A directory in its place can be neither read nor replaced, like a file whose inode is damaged.
+#[test]
+fn a_slot_that_cannot_be_mended_stops_no_change() {
+    let shell = Shell::new();
+    shell.commit_blocks("--data data", 1..=1);
+    shell.sh("data", "rm superblock-0 && mkdir superblock-0");
+    let data = shell.path("data");
+    drop(Store::open(&data, Options { archive: true, ..Options::default() }).unwrap());
+    assert_eq!(Superblock::of_directory(&data).unwrap().history, History::Kept);
+    shell.fails("verify --data data", &["superblock-0"]);
 }
 
 #[test]

@@ -116,7 +116,7 @@ fn serves_the_released_answers(release: Release, layout: &str) {
             first..first_change(release),
         );
     }
-    if [WITH_EXTENTS, WITH_HISTORY_IDS].contains(&release) {
+    if [WITH_EXTENTS, WITH_HISTORY_IDS, WITH_SUPERBLOCKS].contains(&release) {
         shell.ok("witness get --cluster client.toml --block 313 --to w");
         shell.ok("witness check w --cluster client.toml --block 313");
     }

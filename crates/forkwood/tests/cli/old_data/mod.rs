@@ -5,6 +5,7 @@ mod clusters;
 mod failed_upgrades;
 mod markers;
 mod stopped;
+mod superblocks;
 
 use crate::support::{Shell, eventually, free_addresses};
 use forkwood_disk::Moment;
@@ -24,9 +25,13 @@ pub const WITH_TIES: Release = Release("0.3.0");
 pub const WITH_EXTENTS: Release = Release("0.4.0");
 /// The first whose histories lie beside their data directories.
 const WITH_HISTORY_IDS: Release = Release("0.5.0");
-const OF_FORMAT_2: [Release; 4] = [FORMAT_2, WITH_TIES, WITH_EXTENTS, WITH_HISTORY_IDS];
+/// A commit between 0.5.0 and 0.6.0. It is the first with superblocks, whose slots have no numbers.
+const WITH_SUPERBLOCKS: Release = Release("f2ffe7c2");
+const OF_FORMAT_2: [Release; 5] =
+    [FORMAT_2, WITH_TIES, WITH_EXTENTS, WITH_HISTORY_IDS, WITH_SUPERBLOCKS];
 pub const WITH_PARTS: [Release; 3] = [FORMAT_1, FORMAT_2, WITH_TIES];
-const RELEASES: [Release; 5] = [FORMAT_1, FORMAT_2, WITH_TIES, WITH_EXTENTS, WITH_HISTORY_IDS];
+const RELEASES: [Release; 6] =
+    [FORMAT_1, FORMAT_2, WITH_TIES, WITH_EXTENTS, WITH_HISTORY_IDS, WITH_SUPERBLOCKS];
 
 /// A store of 0.1.0 that does not open has nothing to show that its volumes are its own.
 fn vouch_after_a_refused_start(shell: &Shell, dir: &str) {
