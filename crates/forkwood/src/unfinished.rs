@@ -38,3 +38,10 @@ impl Unfinished {
         File::open(parent).and_then(|dir| dir.sync_all()).with_context(failed)
     }
 }
+
+/// The error of the work that has failed is the one to report, and not that of tidying up after it.
+pub fn warn_unless_tidied(dir: &Path, tidied: forkwood_trees::Result<()>) {
+    if let Err(error) = tidied {
+        tracing::warn!("what was written to {} could not be deleted: {error}", dir.display());
+    }
+}

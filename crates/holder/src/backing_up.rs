@@ -81,10 +81,13 @@ impl Holder {
         let holder = Self::open(dir, options)?;
         holder.connect(peers);
         let writer = Writer { holder, link, donor, share, pinned: None.into() };
-        let block = writer.fill(progress).await?;
+        let filled = writer.fill(progress).await;
+        let Writer { holder, link, .. } = writer;
+        holder.close().await;
+        let block = filled?;
         // Otherwise the pins end when they have been idle.
         let done = Request::Copy(CopyRequest::Return(share.session.into()));
-        let _ = writer.link.ask::<()>(donor, &done).await;
+        let _ = link.ask::<()>(donor, &done).await;
         Ok(block)
     }
 

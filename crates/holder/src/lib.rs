@@ -52,6 +52,7 @@ use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use tokio::sync::watch;
 
 /// What a backup or a restore fetches together, since a small extent has too few stripes for all cores.
 const EXTENTS_AT_ONCE: usize = 4;
@@ -92,6 +93,8 @@ struct Inner {
     repairs: AtomicU64,
     scrubs: AtomicU64,
     _lock: DirectoryLock,
+    /// Last, so that it tells those who wait that the directory is free.
+    dropped: watch::Sender<()>,
 }
 
 struct Upkeep {
@@ -231,6 +234,14 @@ impl Holder {
             keys_filtered: here.keys_filtered.load(Relaxed),
             leaves_suggested: here.leaves_suggested.load(Relaxed),
         }
+    }
+
+    /// Drops the last handle, and waits for the threads of calls whose futures were dropped. Until
+    /// then those may write to the directory, and keep it locked.
+    async fn close(self) {
+        let mut dropped = self.inner.dropped.subscribe();
+        drop(self);
+        let _fails_once_it_is_dropped = dropped.changed().await;
     }
 
     async fn with_link(

@@ -70,6 +70,7 @@ impl Inner {
             repairs: Default::default(),
             scrubs: Default::default(),
             _lock: lock,
+            dropped: Default::default(),
         };
         let faults = inner.find_extents()?;
         Ok((inner, faults))

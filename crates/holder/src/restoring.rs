@@ -27,7 +27,7 @@ impl Holder {
     /// Gives the holder in `dir`, which is made if need be, these `extents` of the first of some open
     /// `stores`, such as a backup. The others give the parts that it lacks. Returns the extents'
     /// block, which is the oldest of that store's window. It resumes if it was cut short.
-    /// `progress` is called for each extent.
+    /// `progress` is called for each extent. Nothing writes to `dir` once it has returned.
     pub async fn restore(
         dir: &Path,
         (level, extents): (ExtentLevel, &BTreeSet<ExtentId>),
@@ -41,24 +41,36 @@ impl Holder {
             Self::create(dir, from.genesis(), level, options)?;
         }
         let holder = Self::open(dir, options.clone())?;
-        holder.check_is_like(from, level)?;
-        holder.connect(Arc::new(OpenStores(stores.to_vec())));
+        let filled = holder.fill_from(stores, (level, extents), progress).await;
+        holder.close().await;
+        filled
+    }
+
+    async fn fill_from(
+        &self,
+        stores: &[impl LocalStore],
+        (level, extents): (ExtentLevel, &BTreeSet<ExtentId>),
+        progress: &(dyn Fn() + Sync),
+    ) -> Result<BlockNumber> {
+        let from = &stores[0];
+        self.check_is_like(from, level)?;
+        self.connect(Arc::new(OpenStores(stores.to_vec())));
         let block = from.shared_chain().read().oldest().number;
         // No slice can end before the block that the store's top is of.
         let floor = Floor { fold_to: block, drop_to: from.base().top_written_to() };
-        holder.follow(floor).await?;
+        self.follow(floor).await?;
         let take = |extent| {
             let donors = (0..stores.len() as u64).map(ServerId).collect();
-            holder.take(extent, floor, donors).map_ok(|()| progress())
+            self.take(extent, floor, donors).map_ok(|()| progress())
         };
         let all = stream::iter(extents.iter().copied().map(Ok));
         all.try_for_each_concurrent(EXTENTS_AT_ONCE, take).await?;
-        holder.follow(floor).await?;
-        let mut all = holder.extents().into_iter();
+        self.follow(floor).await?;
+        let mut all = self.extents().into_iter();
         match all.find(|it| (&it.condition, it.block) != (&Condition::Serving, block)) {
             Some(other) => Err(Code::InvalidArgument.because(format!(
                 "{} has an {} that is not of block {block}",
-                dir.display(),
+                self.inner.files.dir.display(),
                 other.extent
             ))),
             None => Ok(block),

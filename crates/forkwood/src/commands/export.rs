@@ -3,7 +3,8 @@
 use super::block::show_trees;
 use crate::arguments::{GenesisArgs, default_history_blocks, history_blocks, read_genesis};
 use crate::leaves::{self, GENESIS_FILE, ROOTS_FILE, Roots, import::create_store};
-use crate::{output, shares, signals, unfinished::Unfinished};
+use crate::unfinished::{Unfinished, warn_unless_tidied};
+use crate::{output, shares, signals};
 use anyhow::Result;
 use forkwood_access::target::{Target, connect};
 use forkwood_client::read_settings;
@@ -104,11 +105,9 @@ impl ImportArgs {
         let imported = async { Ok(tokio::task::spawn_blocking(import).await?) };
         let imported = signals::until_stopped(imported).await?;
         drop(scratch);
-        if imported.is_err() {
-            claim.clear()?;
-        }
+        let tidy = || claim.clear().and_then(|()| claim.finish());
+        imported.inspect_err(|_| warn_unless_tidied(data, tidy()))?;
         claim.finish()?;
-        imported?;
         output::line(match has_roots {
             true => format!("Imported as block 0, with the roots of {ROOTS_FILE}:"),
             false => format!("Imported as block 0. There is no {ROOTS_FILE}, so compare these:"),

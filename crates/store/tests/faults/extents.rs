@@ -18,6 +18,7 @@ mod passing_faults;
 mod pins;
 mod publishing;
 mod reads;
+mod refusals;
 mod rounds;
 mod slices;
 mod squashing;

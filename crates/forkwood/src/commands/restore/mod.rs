@@ -5,7 +5,7 @@ mod report;
 mod source;
 mod target;
 
-use crate::left_out::WitnessesArg;
+use crate::{left_out::WitnessesArg, unfinished::warn_unless_tidied};
 use anyhow::{Context, Result, bail, ensure};
 use donors::Donors;
 use forkwood_replica::KeptExtents;
@@ -86,14 +86,13 @@ impl Args {
             own.is_some() && self.from.iter().any(|dir| dir.canonicalize().ok() == own);
         let kept = (kept, is_a_source);
         let restored = restore(&sources, block, &target, &claim, kept, self.allowed).await;
-        if restored.is_err() {
-            clear(&claim)?;
-        }
+        let tidy = || {
+            clear(&claim).and_then(|()| claim.finish())?;
+            if existed { Ok(()) } else { Ok(target.options.disk.remove_all(&data)?) }
+        };
+        let report = (restored.inspect_err(|_| warn_unless_tidied(&data, tidy())))
+            .with_context(|| format!("cannot restore {from} to {name}"))?;
         claim.finish()?;
-        if restored.is_err() && !existed {
-            target.options.disk.remove_all(&data)?;
-        }
-        let report = restored.with_context(|| format!("cannot restore {from} to {name}"))?;
         target.history_place()?.iter().try_for_each(|place| place.take_over(&claim.disk))?;
         report.tell(&name)
     }
