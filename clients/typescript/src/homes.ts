@@ -94,7 +94,8 @@ async function search<T>(
     } else if (kindOf(own) === 'down' || outOfReachMs > resumeMs) {
       // Not on an answer from before the home's end, when it may have handed the proposal on.
       if (!asksHome) throw other;
-    } else if (!isSilent && (isLate || ruleFor(kindOf(own)).retry !== 'later')) {
+    } else if (!isSilent && ((isLate && asksHome) || ruleFor(kindOf(own)).retry !== 'later')) {
+      // However late, not on an answer that the others' has overtaken.
       throw own;
     }
   }

@@ -2,7 +2,9 @@
 
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
-import { type Client, field } from '../src/index.js';
+import { onHolder } from '../src/homes.js';
+import { type Client, ForkwoodError, field } from '../src/index.js';
+import type { Cluster, Routing } from '../src/transport/cluster.js';
 import { LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
 
@@ -105,4 +107,20 @@ test('a call for one server is not answered by another at its address', async ()
   await until(() => network.client.status(1).then(Boolean, () => false));
   await network.client.status(2).catch(() => {});
   await assert.rejects(network.client.status(2), { code: 'unavailable' });
+});
+
+test('a late call does not end with what its home said before the others answered', async () => {
+  const refusals = ['unavailable', 'fork_not_found', 'fork_not_found'] as const;
+  const asked: (number | undefined)[] = [];
+  const scripted = {
+    servers: [{ id: 1 }, { id: 2 }],
+    settings: { retryMs: 0, resumeMs: 60_000, livenessMs: 1000 },
+    isShunned: () => false,
+    onFirst: async (_: unknown, { server }: Routing) => {
+      throw new ForkwoodError(refusals[asked.push(server) - 1] ?? 'invalid_argument', 'refused');
+    },
+  } as unknown as Cluster;
+  const search = onHolder(scripted, Buffer.from([0, 1]), true, () => assert.fail());
+  await assert.rejects(search, { code: 'fork_not_found' });
+  assert.deepEqual(asked, [1, undefined, 1]);
 });

@@ -136,7 +136,9 @@ impl Client {
                 (true, true) => asks_home.then_some(other),
                 (true, false) => is_late.then_some(other),
                 (false, true) if is_silent => None,
-                (false, true) => (is_late || own.kind.rule().retry != Retry::Later).then_some(own),
+                (false, true) if own.kind.rule().retry != Retry::Later => Some(own),
+                // Not on an answer that the others' has overtaken.
+                (false, true) => (is_late && !asks_home).then_some(own),
                 (false, false) => is_late.then_some(other),
             };
             if let Some(failed) = last_word {

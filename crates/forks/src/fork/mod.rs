@@ -71,12 +71,10 @@ impl Fork {
         }
     }
 
-    /// Says whose fork it is. Call it before the first write.
+    /// Says whose fork it is. Call it before the first write. A fork that is lost says so at its
+    /// next use, since here that would pass for the loss of what it is opened on.
     pub fn set_owner(&mut self, owner: Owner) -> Result<()> {
-        let mut state = self.watcher.take()?;
-        let set = state.set_owner(owner);
-        self.watcher.put_back(state);
-        set
+        self.watcher.with_state(|state| state.set_owner(owner)).unwrap_or(Ok(()))
     }
 
     /// Says that the fork only checks others' blocks, whatever its owner may do. Like a reader's, it

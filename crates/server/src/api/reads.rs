@@ -136,8 +136,15 @@ async fn answer(
     // These say nothing of one read, and only a call that fails whole is taken to another server.
     let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
     if let Some(error) = errors.find(|it| matches!(it.code, Code::BlockPruned | Code::Corrupt)) {
-        let is_lost = proposal.is_some() && error.code == Code::BlockPruned;
-        return Err(if is_lost { Code::ForkNotFound } else { error.code }.because(&error.message));
+        let Some(id) = proposal.filter(|_| error.code == Code::BlockPruned) else {
+            return Err(error.clone());
+        };
+        // Only this copy is known to be lost, so the search goes on.
+        Box::pin(node.proposal(id, caller, max_lag)).await?.snapshot()?;
+        return Err(Code::Unavailable.because(format!(
+            "this server lost its copy of proposal {id} during the call: {}",
+            error.message
+        )));
     }
     node.timings.read.observe(started.elapsed());
     node.counters.count_ops(answers.len(), 0);

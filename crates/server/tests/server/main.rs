@@ -9,6 +9,7 @@ mod commit_outcome;
 mod digests;
 mod draining;
 mod early_seals;
+mod ending_copies;
 mod equal_calls;
 mod events;
 mod executor_view;

@@ -213,6 +213,22 @@ async fn a_makers_commit_of_a_secret_is_told_that_it_is_lost_only_once_it_cannot
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_that_ends_as_a_fork_opens_loses_the_fork_and_does_not_deny_the_proposal() {
+    let (worlds, net) = ([0, 1].map(|_| World::new(&Genesis::default(), 8)), Net::default());
+    (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));
+    let [home, keeper] = worlds.each_ref().map(World::store);
+    let id = seal(&mut worlds[0].fork_tip(), 1..9).await;
+    publish(home, id).await;
+    let found = home.proposal(id).await.unwrap();
+    home.end_proposals("its pin has ended");
+    let mut fork = found.fork().unwrap();
+    fork.set_owner(committer("next")).unwrap();
+    assert_eq!(fork.touch().unwrap_err().code, Code::ForkNotFound);
+    assert_eq!(look(keeper, id).await, None);
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_store_reports_what_it_has_published_or_copied_until_the_log_has_it_and_no_secret() {
     let (worlds, net) = ([0, 1].map(|_| World::new(&Genesis::default(), 8)), Net::default());
     (1..).zip(&worlds).for_each(|(id, world)| net.join(ServerId(id), world.store()));

@@ -101,7 +101,7 @@ impl Session {
         let (mut stream, mut resumed_at) = (Some(first), None);
         let (why, is_orderly) = loop {
             let Err(stop) = match &mut stream {
-                Some(stream) => self.serve_stream(stream, resumed_at.unwrap_or(0)).await,
+                Some(stream) => self.serve_stream(stream, resumed_at).await,
                 None => self.await_resume().await,
             };
             match stop {
@@ -163,12 +163,20 @@ impl Session {
         unless_signalled(&mut self.signals, std::future::pending()).await
     }
 
-    async fn serve_stream(&mut self, stream: &mut Stream, acked: u64) -> Result<Infallible, Stop> {
-        self.fork.touch().map_err(lost)?;
+    async fn serve_stream(
+        &mut self,
+        stream: &mut Stream,
+        resumed_at: Option<u64>,
+    ) -> Result<Infallible, Stop> {
+        // Before `Opened`, the loss of a new fork would pass for that of its proposal.
+        if resumed_at.is_some() {
+            self.fork.touch().map_err(lost)?;
+        }
         self.place.holder().responds_on(&stream.connection);
         self.awaits_resend = false;
         let forgotten = || lost(self.fork.revoke(FORGOTTEN));
-        let missed = self.sent.after(acked, self.last_run).ok_or_else(forgotten)?;
+        let missed =
+            self.sent.after(resumed_at.unwrap_or(0), self.last_run).ok_or_else(forgotten)?;
         let base = Header::clone(self.fork.base());
         let (fork, proposal) = (self.fork.id(), self.fork.proposal().cloned());
         let opened = ResponseBody::Opened { fork, base, is_crowded: self.is_crowded, proposal };
