@@ -1,6 +1,6 @@
 # An archive could delete the orders of the blocks that it had just folded
 
-**Found by** one failure of `orders::a_lost_order_leaves_a_hole_in_the_inventory_and_a_rewind_leaves_none`, in CI. The inventory lacked the blocks 51 to 54.
+**Found by** one failure of `orders::a_lost_order_leaves_a_hole_in_the_inventory_and_a_rewind_leaves_none`, in CI. The inventory lacked the blocks 51 to 54. Independent model testers showed it on the program itself with the scripts `archive-deletes-witnesses`, `archive-deletes-witnesses-as-it-folds` and `archive-loses-witnesses-as-it-folds`, each of which holds with the fix.
 
 **How it showed.** The order files of a few canonical blocks were gone from the history, so those blocks had no witnesses. The state and the blocks were whole, and no answer was wrong. An archive lists what it lacks, and fetches it from a peer that still has it. But the other servers delete an order with its layer, at about the same time, so an only archive lost them for good.
 

@@ -1,6 +1,6 @@
 # A server that had given up its stop still waited for its disk
 
-**Found by** one failure of `a_server_whose_disk_hangs_gives_up_its_orderly_stop`, in CI: the process was still there after 120 s. With the server on one core and its disk hung just after a commit, it repeated in one run of six.
+**Found by** one failure of `a_server_whose_disk_hangs_gives_up_its_orderly_stop`, in CI: the process was still there after 120 s. With the server on one core and its disk hung just after a commit, it repeated in one run of six. An independent model tester showed it on the program itself with the script `stop-never-ends-on-a-hung-disk`, which holds with the fix.
 
 **Cause.** At `stop_timeout_ms` the main thread dropped the unfinished stop. If that had come as far as the store's last sync, it held the last handle of the store, whose drop joins the store's threads. One of those was in the disk. Mostly the stop hangs at an earlier step, and a hung task keeps a handle.
 
