@@ -66,7 +66,14 @@ fn since_epoch_ns(time: Instant) -> u64 {
 /// The cores that a request's optional work may take just now: those that run no short request, if
 /// the machine has that many idle or has lately had room, or if its fork is alone on this server.
 /// Cores on background work count as idle, since that gives way.
+///
+/// Tests set `FORKWOOD_IDLE_CORES` to a number, so that what they cover does not depend on the load.
 pub fn idle_cores() -> usize {
+    static FORCED: LazyLock<Option<usize>> =
+        LazyLock::new(|| std::env::var("FORKWOOD_IDLE_CORES").ok()?.parse().ok());
+    if let Some(cores) = *FORCED {
+        return cores;
+    }
     match machine::has_had_room() || Work::is_current_alone() {
         true => cores().saturating_sub(Work::running()),
         false => cores_idle_now(),
