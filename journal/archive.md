@@ -118,7 +118,6 @@ several only around a gap, or after one that cannot grow. A *tape* is one run of
 
 `DATA/archive/orders/` has a file for each block, with the order of its writes for its witness.
 While that volume is full, new ones wait in `DATA/orders/`.
-`suspects` lists any known damage, which a start reads again.
 `DATA/archive/window/` has the layers of a store that was replaced, until a span has them or the
 chain has dropped them. Those for which it has no room are in `DATA/layers/window/`.
 `DATA/archive/unfinished/` is a span that is being made or deleted, and a

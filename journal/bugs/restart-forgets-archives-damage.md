@@ -12,4 +12,4 @@
 
 **Cost.** A new file, which exists only while there is damage. A damaged first state is read in full at each start. A crash within a tick of the discovery, or a full volume, still forgets it.
 
-**Test.** The store's `orders::known_damage_does_not_count_as_sound_after_a_restart_until_it_is_gone`.
+**Test.** The store's `orders::damage_does_not_count_as_lasting_after_a_restart_until_it_is_gone`. The file has since given way to [a reading of the whole history](../what-will-last.md).

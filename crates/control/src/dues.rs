@@ -2,7 +2,7 @@
 //! other goes on at that word.
 
 use crate::heartbeat::Have;
-use crate::map::Stage;
+use crate::map::{Holding, Stage};
 use crate::situation::Situation;
 use forkwood_trees::{BlockNumber, ExtentId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -16,40 +16,25 @@ pub struct Dues {
     drop_to: BlockNumber,
     /// Its assigned extents that survive anywhere, ascending. A lost one would keep it unready for ever.
     assigned: Vec<ExtentId>,
-    /// The extents that it is thought to serve, though others have been assigned in its place.
-    surplus: Vec<ExtentId>,
-    /// Whether some holder has yet to fetch an extent that it is assigned.
-    is_healing: bool,
+    /// Those that were assigned to others in its place, who do not have them yet.
+    replaced: Vec<ExtentId>,
     /// Whether a restored cluster has yet to assign its extents.
     is_unassigned: bool,
 }
 
-/// One run of a holder.
-#[derive(Default)]
-pub struct Standing {
-    /// It has come back without a copy that the map counted on, and that another is to make up for.
-    awaits_successors: bool,
-    /// The assigned extents that it lacked when it last looked.
-    lacked: Vec<ExtentId>,
-}
-
-impl Standing {
+impl Dues {
     /// Why a holder with these extents is not ready, if it is not.
-    pub fn lack(&mut self, dues: &Dues, extents: &BTreeMap<ExtentId, Have>) -> Option<String> {
-        let lacks = |it: &&ExtentId| !extents.get(it).is_some_and(|it| it.is_usable(dues.drop_to));
-        // The map forgets such a copy at the holder's first report.
-        self.awaits_successors |= dues.surplus.iter().any(|it| lacks(&it));
-        // One that cannot fetch is relieved, which makes it no better.
-        let is_taken_away = |it: &ExtentId| lacks(&it) && dues.assigned.binary_search(it).is_err();
-        self.awaits_successors |= self.lacked.iter().any(is_taken_away);
-        self.awaits_successors &= dues.is_healing;
-        self.lacked = dues.assigned.iter().filter(lacks).copied().collect();
-        if let Some(first) = self.lacked.first() {
-            let (count, all) = (self.lacked.len(), dues.assigned.len());
+    pub fn lack(&self, extents: &BTreeMap<ExtentId, Have>) -> Option<String> {
+        let lacks = |it: &&ExtentId| !extents.get(it).is_some_and(|it| it.is_usable(self.drop_to));
+        let lacked = Vec::from_iter(self.assigned.iter().filter(lacks));
+        if let Some(first) = lacked.first() {
+            let (count, all) = (lacked.len(), self.assigned.len());
             Some(format!("it has yet to fetch {count} of its {all} extents, such as {first}"))
-        } else if self.awaits_successors {
-            Some("it has lost extents that other holders are still fetching in its place".into())
-        } else if dues.is_unassigned && extents.is_empty() {
+        } else if let Some(first) = self.replaced.iter().find(lacks) {
+            Some(format!(
+                "it has lost extents, such as {first}, that other holders have yet to fetch in its place"
+            ))
+        } else if self.is_unassigned && extents.is_empty() {
             Some("it has no extents, and the restored cluster has yet to assign any".into())
         } else {
             None
@@ -62,21 +47,32 @@ impl Situation<'_> {
     pub fn dues(self) -> BTreeMap<ServerId, Dues> {
         let (drop_to, surviving) = (self.map.floor.drop_to, self.surviving());
         let holdings = || self.map.all_holdings().filter(|(it, _)| surviving.contains(it));
-        let is_healing = holdings().any(|(_, it)| it.copy.is_some() && it.stage == Stage::Filling);
         let is_unassigned =
             self.map.is_unassigned() && (self.awaits_old_holders() || !surviving.is_empty());
-        let blank = Dues { drop_to, is_healing, is_unassigned, ..Dues::default() };
+        let blank = Dues { drop_to, is_unassigned, ..Dues::default() };
         let mut all = BTreeMap::from_iter(self.map.holders.keys().map(|&id| (id, blank.clone())));
         for (extent, holding) in holdings() {
             let dues = all.get_mut(&holding.holder).expect("a holding's holder is in the map");
-            match (holding.copy, holding.stage) {
-                (Some(_), _) => dues.assigned.push(extent),
-                (None, Stage::Serving) => dues.surplus.push(extent),
-                (None, _) => {}
+            if holding.copy.is_some() {
+                dues.assigned.push(extent);
+            } else if self.awaits_successor(extent, holding) {
+                dues.replaced.push(extent);
             }
         }
-        all.values_mut().for_each(|dues| dues.assigned.sort_unstable());
         all
+    }
+
+    /// Whether a holding has lost its seat, and the extent has yet to get all its copies without it.
+    /// The map keeps it so long, even if its holder has nothing of it, and so remembers who waits.
+    pub(crate) fn awaits_successor(self, extent: ExtentId, holding: &Holding) -> bool {
+        let counts = |it: &&Holding| {
+            it.copy.is_some() && it.stage == Stage::Serving && !self.map.has_removed(it.holder)
+        };
+        let holdings = self.map.holdings(extent);
+        holding.copy.is_none()
+            && holding.stage != Stage::Leaving
+            && !self.map.holders[&holding.holder].is_retiring
+            && holdings.iter().filter(counts).count() < self.map.settings.copies.into()
     }
 
     /// The extents with leaves below the floor that some server may have. A silent holder is taken
@@ -108,28 +104,7 @@ mod tests {
     fn a_copy_below_the_floor_is_as_good_as_none() {
         let dues = Dues { drop_to: BlockNumber(5), assigned: vec![extent()], ..Dues::default() };
         let at = |block| [(extent(), Have::Whole { folded: BlockNumber(block) })].into();
-        let lacks = |block| Standing::default().lack(&dues, &at(block)).is_some();
+        let lacks = |block| dues.lack(&at(block)).is_some();
         assert_eq!([4, 5].map(lacks), [true, false]);
-    }
-
-    #[test]
-    fn a_holder_that_is_relieved_of_what_it_could_not_fetch_waits_too() {
-        let (mut standing, none) = (Standing::default(), BTreeMap::new());
-        let relieved = Dues { is_healing: true, ..Dues::default() };
-        let assigned = Dues { assigned: vec![extent()], ..relieved.clone() };
-        let lacks = [&assigned, &relieved, &relieved, &Dues::default()]
-            .map(|dues| standing.lack(dues, &none).is_some());
-        assert_eq!(lacks, [true, true, true, false]);
-    }
-
-    #[test]
-    fn an_emptied_holder_whose_extents_went_to_others_waits_until_they_have_them() {
-        let (mut standing, none) = (Standing::default(), BTreeMap::new());
-        let forgotten = Dues { is_healing: true, ..Dues::default() };
-        assert_eq!(standing.lack(&forgotten, &none), None, "a spare waits for nobody");
-        let listed = Dues { surplus: vec![extent()], ..forgotten.clone() };
-        let lacks = [&listed, &forgotten, &Dues::default(), &forgotten]
-            .map(|dues| standing.lack(dues, &none).is_some());
-        assert_eq!(lacks, [true, true, false, false]);
     }
 }

@@ -45,7 +45,7 @@ mod health;
 
 pub use chain::{Chain, leaf_bytes};
 pub use custody::{Custody, CustodyEntry, Fate, Inventory, Roll, RollCall, RollFacts};
-pub use dues::{Dues, Standing};
+pub use dues::Dues;
 pub use entry::{Change, Entry};
 pub use first_holders::FirstHolders;
 pub use health::{ExtentCounts, ExtentState, Health, Warning, ZoneHealth};

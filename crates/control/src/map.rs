@@ -75,7 +75,7 @@ pub struct Holding {
     /// Whose it is.
     pub holder: ServerId,
     /// The copy that it is assigned for. With `None` it is *surplus*, and is kept only until the
-    /// assigned holders all have the extent.
+    /// assigned holders all have the extent. It stays listed so long even if it is lost.
     pub copy: Option<CopyId>,
     /// Whether it can be read.
     pub stage: Stage,

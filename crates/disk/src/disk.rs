@@ -4,6 +4,7 @@ use crate::{
     Anchor, Fence, PAGE_BYTES, parent,
     place::Place,
     reserve::{Reserve, Reserves, Volume},
+    stalls::{Writes, hung_read},
 };
 use crate::{Simulator, at, direct::RecentPages, resident::ResidentBudget, sim::Change};
 use rustix::fs::{AtFlags, FileType, OFlags, StatVfs};
@@ -12,6 +13,7 @@ use std::{
     io::{self, Read},
     path::Path,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 /// How often one change gets room from a reserve. Every second piece is twice as large, so the last
@@ -26,6 +28,7 @@ pub struct Disk {
     /// next sync as a success, so nothing more is written or synced through this handle.
     failed_sync: Arc<OnceLock<String>>,
     refusals: Arc<AtomicU64>,
+    writes: Arc<Writes>,
     pub(crate) is_read_only: bool,
     pub(crate) resident: Arc<ResidentBudget>,
     pub(crate) recent_pages: Arc<RecentPages>,
@@ -172,6 +175,16 @@ impl Disk {
         self.failed_sync.get().map(String::as_str)
     }
 
+    /// If some change through this disk or its clones hangs, for how long it has counted as hung.
+    pub fn write_overdue(&self) -> Option<Duration> {
+        self.writes.overdue()
+    }
+
+    /// Why nothing on this disk can be counted on, if a read or a write hangs.
+    pub fn hang(&self) -> Option<String> {
+        hung_read().or_else(|| self.write_overdue().map(|_| "a write to its disk hangs".into()))
+    }
+
     /// How many changes have failed for want of room.
     pub fn refusals(&self) -> u64 {
         self.refusals.load(Relaxed)
@@ -284,6 +297,7 @@ impl Disk {
         change: Change,
         real: impl Fn() -> io::Result<T>,
     ) -> io::Result<T> {
+        let _timed = self.writes.begin();
         if let Change::CreateDir | Change::Create | Change::Rename { .. } | Change::Remove = change
         {
             self.check_way_to(path)?;

@@ -1,4 +1,4 @@
-//! Noticing reads that hang. They give no error and cannot be interrupted, so only the time tells.
+//! Noticing reads and writes that hang. They give no error and cannot be interrupted, so only the time tells.
 //!
 //! A batch of reads may rightly take any time on a slow disk. So what is timed is each of its steps.
 
@@ -13,6 +13,8 @@ use tokio::task::JoinHandle;
 
 /// One read that has lasted this long is taken to hang.
 pub const READ_HANG: Duration = Duration::from_secs(8);
+/// The same for one write, sync or change of a name.
+const WRITE_HANG: Duration = Duration::from_secs(4);
 const RESTING: u64 = u64::MAX;
 
 static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
@@ -102,6 +104,33 @@ pub fn longest_stall() -> Duration {
 /// What keeps this process's servers from being ready, if a read hangs.
 pub fn hung_read() -> Option<String> {
     (longest_stall() >= READ_HANG).then(|| "a read of its disk hangs".into())
+}
+
+/// When each of one disk's changes that are under way began, oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct Writes(Mutex<Vec<Instant>>);
+
+/// A change is under way until this is dropped.
+struct Write<'a>(&'a Writes, Instant);
+
+impl Writes {
+    pub fn begin(&self) -> impl Sized {
+        let (mut all, now) = (self.0.lock(), Instant::now());
+        all.push(now);
+        Write(self, now)
+    }
+
+    pub fn overdue(&self) -> Option<Duration> {
+        self.0.lock().first()?.elapsed().checked_sub(WRITE_HANG)
+    }
+}
+
+impl Drop for Write<'_> {
+    fn drop(&mut self) {
+        let mut all = self.0.0.lock();
+        let place = all.iter().position(|began| *began == self.1);
+        all.remove(place.expect("each change is listed until it ends"));
+    }
 }
 
 fn now_ms() -> u64 {

@@ -40,12 +40,19 @@ pub(super) fn strays(now: Situation) -> Vec<Change> {
 }
 
 pub(super) fn holdings(now: Situation) -> Vec<Change> {
-    let change = |(extent, holding): (_, &Holding)| match next_stage(now, extent, holding) {
-        Some(stage) if stage == holding.stage => None,
-        Some(stage) => Some(Change::Stage(extent, holding.holder, stage)),
-        None => Some(Change::Forget(extent, holding.holder)),
-    };
-    now.map.all_holdings().filter_map(change).collect()
+    let mut changes = Vec::new();
+    for (extent, holding @ &Holding { holder, .. }) in now.map.all_holdings() {
+        match next_stage(now, extent, holding) {
+            Some(stage) if stage == holding.stage => {}
+            Some(stage) => changes.push(Change::Stage(extent, holder, stage)),
+            None => {
+                changes.push(Change::Forget(extent, holder));
+                // It gives up only its seat, and waits for whoever gets that.
+                changes.extend(holding.copy.map(|_| Change::Note(extent, holder)));
+            }
+        }
+    }
+    changes
 }
 
 /// `None` if the holding leaves the map.
@@ -63,6 +70,7 @@ fn next_stage(now: Situation, extent: ExtentId, holding: &Holding) -> Option<Sta
     }
     let Some(report) = now.last_word(holding) else { return Some(holding.stage) };
     match report.extents.get(&extent) {
+        None | Some(Have::Foreign) if now.awaits_successor(extent, holding) => Some(Stage::Filling),
         Some(Have::Foreign) => None,
         None if holding.copy.is_none() => None,
         Some(_) if is_unneeded => Some(Stage::Leaving),

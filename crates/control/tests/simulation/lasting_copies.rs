@@ -1,7 +1,7 @@
 //! Nothing counts on a copy that will not stay.
 
 use crate::world::{HOUR, Layout, MINUTE, World};
-use forkwood_control::{Entry, Setting};
+use forkwood_control::{Entry, Have, Setting};
 use forkwood_trees::ServerId;
 
 /// The first of the three holders has the copy that stays when there is to be only one.
@@ -191,4 +191,50 @@ fn or_one_that_its_new_leader_has_yet_to_hear() {
     assert!(world.map.is_unassigned());
     let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
     assert!(refusal.message.contains("no room for 3 copies"), "{refusal}");
+}
+
+fn lack(world: &World, id: ServerId) -> Option<String> {
+    world.situation().dues()[&id].lack(&world.holders[&id].disk.extents)
+}
+
+/// Fails if the holder is ready before every extent has its copies again.
+fn is_ready_only_once_healed(world: &mut World, id: ServerId) {
+    assert!(lack(world, id).is_some_and(|it| it.contains("in its place")));
+    world.run_until(4 * HOUR, |world| lack(world, id).is_none());
+    assert_eq!(world.fewest_copies(|_| true), 3);
+    world.come_to_rest(4 * HOUR);
+}
+
+#[test]
+fn a_holder_that_returns_without_its_extents_is_not_ready_until_its_successor_has_them() {
+    for (has_builders, is_emptied) in [(true, true), (false, true), (true, false)] {
+        let (mut world, [id, ..]) = three_holders();
+        world.has_builders = has_builders;
+        world.add_holder(world.holders[&id].site.zone.parse().unwrap());
+        world.holder(id).down_until = u64::MAX;
+        let has_a_seat = |world: &World| {
+            world.map.all_holdings().any(|(_, it)| it.holder == id && it.copy.is_some())
+        };
+        world.run_until(HOUR, |world| !has_a_seat(world));
+        world.run(2 * MINUTE);
+        if is_emptied {
+            world.holder(id).disk = <_>::default();
+        }
+        world.holder(id).crash();
+        world.holder(id).down_until = 0;
+        // By then the map has taken in its reports, and only the map can remember.
+        world.run(MINUTE);
+        is_ready_only_once_healed(&mut world, id);
+    }
+}
+
+#[test]
+fn nor_is_one_whose_extents_are_of_another_chain() {
+    let (mut world, [id, ..]) = three_holders();
+    world.holder(id).disk.extents.values_mut().for_each(|have| *have = Have::Foreign);
+    world.run(HOUR);
+    assert!(lack(&world, id).is_some());
+    world.add_holder(world.holders[&id].site.zone.parse().unwrap());
+    world.run_until(4 * HOUR, |world| lack(world, id).is_none());
+    assert_eq!(world.fewest_copies(|_| true), 3);
 }

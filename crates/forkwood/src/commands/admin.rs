@@ -304,8 +304,10 @@ async fn drain(client: &Client, id: u64, no_wait: bool, force: bool) -> Result<S
     let row = overview.server(id).with_context(|| format!("server {id} is not a member"))?;
     // Until the holders have taken the base over, any fork server may have parts of it.
     let may_have_parts = overview.spread.iter().any(|it| it.floor.unwrap_or_default().quorum == 0);
+    let is_archive = row.status.as_ref().is_some_and(|it| !it.archived.is_empty());
     let prepare = async || {
-        let needs_check = !force && (row.voter || row.holder.is_some() || may_have_parts);
+        let needs_check =
+            !force && (row.voter || row.holder.is_some() || may_have_parts || is_archive);
         // A server that only holds gets its mark from the leader.
         if !needs_check && !row.only_holds {
             return Ok(());

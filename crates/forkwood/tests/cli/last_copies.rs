@@ -119,7 +119,7 @@ fn an_archive_that_runs_without_its_volume_is_not_taken_for_an_empty_one() {
 }
 
 /// Starts a stopped archive as a voter that has yet to be added, and gives its address.
-fn serve_as_voter(shell: &Shell, dir: &str) -> (Child, String) {
+pub fn serve_as_voter(shell: &Shell, dir: &str) -> (Child, String) {
     let path = shell.path(dir).join("server.toml");
     let config = std::fs::read_to_string(&path).unwrap().replace("archive = true\n", "");
     let config = config.replace("takes_clients = false\n", "");

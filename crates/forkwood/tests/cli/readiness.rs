@@ -1,12 +1,23 @@
 //! A server says that it is ready only once the next one may lose its disk.
 
-use crate::last_copies::until_status;
+use crate::last_copies::{serve_as_voter, until_status};
 use crate::spread::answers;
 use crate::support::{CLUSTER, Shell, eventually, free_addresses, http_get};
 use serde_json::{Value, json};
 use std::process::Child;
 
 const LEAVES: &str = "--leaves 60000 --history-blocks 2";
+
+const HANGING_SYNCS: &str = r#"
+    #include <dlfcn.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+    static int hang(const char *call, int fd) {
+        while (access(getenv("HANG"), F_OK) == 0) usleep(10000);
+        return ((int (*)(int))dlsym(RTLD_NEXT, call))(fd);
+    }
+    int fsync(int fd) { return hang("fsync", fd); }
+    int fdatasync(int fd) { return hang("fdatasync", fd); }"#;
 
 fn row(shell: &Shell, id: u64) -> Value {
     let status = shell.status();
@@ -24,11 +35,29 @@ struct Run {
 impl Run {
     /// Its monitor gets a known port, so that it can be probed from the first moment.
     fn start(shell: &Shell, id: u64) -> Self {
+        Self::start_by(shell, id, Shell::serve)
+    }
+
+    /// Starts it again, with syncs that hang while there is a file `hang`.
+    fn with_hanging_syncs(shell: &Shell, id: u64) -> Self {
+        shell.kill(&format!("c/node-{id}/pid"));
+        shell.write("hang.c", HANGING_SYNCS);
+        shell.sh(".", "cc -D_GNU_SOURCE -shared -fPIC -o hang.so hang.c -ldl");
+        Self::start_by(shell, id, |shell, dir| {
+            let line = format!("serve --config {dir}/server.toml --stop-with-stdin");
+            let log = std::fs::File::create(shell.path(dir).join("log")).unwrap();
+            let mut serve = shell.command(&line);
+            serve.env("LD_PRELOAD", shell.path("hang.so")).env("HANG", shell.path("hang"));
+            serve.stderr(log).spawn().unwrap()
+        })
+    }
+
+    fn start_by(shell: &Shell, id: u64, serve: impl Fn(&Shell, &str) -> Child) -> Self {
         let (file, [monitor]) = (format!("c/node-{id}/server.toml"), free_addresses());
         let mut config: toml::Table = shell.read(&file).parse().unwrap();
         config.insert("monitor".into(), monitor.clone().into());
         shell.write(&file, config.to_string());
-        let child = shell.serve(&format!("c/node-{id}"));
+        let child = serve(shell, &format!("c/node-{id}"));
         eventually("it listens", || std::net::TcpStream::connect(&monitor).is_ok());
         Self { id, child, monitor }
     }
@@ -269,5 +298,97 @@ fn a_server_that_also_holds_takes_orders_from_a_leader_that_its_config_lacks() {
         eventually("it holds", || {
             row(&shell, run.id)["counters"]["held_extents"].as_u64() > Some(0)
         });
+    }
+}
+
+#[test]
+fn an_archive_whose_syncs_hang_is_not_ready_and_does_not_let_its_twin_go() {
+    let shell = with_two_archives();
+    let hung = Run::with_hanging_syncs(&shell, 2);
+    hung.until_ready(&shell);
+    shell.write("hang", "");
+    shell.commit_blocks(CLUSTER, 13..=24);
+    let remove = format!("admin remove 3 {CLUSTER}");
+    shell.fails(&remove, &["no other sound archive shows"]);
+    eventually("its probe fails", || !hung.is_ready());
+    hung.until_shown_to_lack(&shell, "a write to its disk hangs");
+    std::fs::remove_file(shell.path("hang")).unwrap();
+    hung.until_ready(&shell);
+    shell.ok(&remove);
+}
+
+#[test]
+fn a_holder_whose_syncs_hang_is_not_ready_and_does_not_let_a_twin_stop() {
+    let shell = Shell::with_cluster(&format!("{LEAVES} --voters 1 --holders 3"));
+    let hung = Run::with_hanging_syncs(&shell, 2);
+    hung.until_ready(&shell);
+    shell.write("hang", "");
+    shell.commit_blocks(CLUSTER, 1..=12);
+    eventually("its probe fails", || !hung.is_ready());
+    hung.until_unready_for("a write to its disk hangs");
+    shell.fails(&format!("admin drain 3 {CLUSTER}"), &["of the 2 copies"]);
+    std::fs::remove_file(shell.path("hang")).unwrap();
+    hung.until_ready(&shell);
+}
+
+#[test]
+fn a_voter_that_has_lost_the_history_that_it_kept_is_not_ready_until_that_is_given_up() {
+    let shell = Shell::with_cluster("--voters 3 --archives 2 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    (1..=5).for_each(|id| until_status(&shell, id, "folded", json!(5)));
+    shell.kill("c/node-4/pid");
+    let (mut voter, address) = serve_as_voter(&shell, "c/node-4");
+    shell.ok(&format!("admin add-voter 4 {address} {CLUSTER}"));
+    until_status(&shell, 4, "ready", json!(true));
+    let emptied = Run::emptied(&shell, 4);
+    voter.wait().unwrap();
+    emptied.until_shown_to_lack(&shell, "adopt --no-history");
+    drop(emptied);
+    shell.ok("adopt --no-history --yes --data c/node-4/data");
+    Run::start(&shell, 4).until_ready(&shell);
+}
+
+/// No scrub would find this in the time of a test.
+fn flip_a_bit_of_the_history(shell: &Shell, id: u64) {
+    use std::os::unix::fs::FileExt;
+    let path = shell.path(format!("c/node-{id}/data/archive/0/layers.0"));
+    // A note of block 3.
+    let note = forkwood_trees::Field::from(0x14003_u64).to_bytes();
+    let tape = std::fs::read(&path).unwrap();
+    let at = tape.windows(note.len()).position(|it| it == note).unwrap();
+    let file = std::fs::OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(&[4], at as u64 + 9).unwrap();
+}
+
+fn with_two_archives_and_no_scrub() -> Shell {
+    let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 8");
+    shell.ok(&format!("admin set scrub_bytes_per_s=0 {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 1..=12);
+    (1..=3).for_each(|id| until_status(&shell, id, "folded", json!(5)));
+    (2..=3).for_each(|id| until_status(&shell, id, "ready", json!(true)));
+    shell
+}
+
+#[test]
+fn an_archive_that_was_stopped_is_ready_only_once_it_has_read_and_repaired_its_history() {
+    let shell = with_two_archives_and_no_scrub();
+    ["c/node-2/pid", "c/node-3/pid"].into_iter().for_each(|pid| shell.kill(pid));
+    flip_a_bit_of_the_history(&shell, 2);
+    let damaged = Run::start(&shell, 2);
+    damaged.until_shown_to_lack(&shell, "server 3 may have some and is silent");
+    let twin = Run::start(&shell, 3);
+    eventually("its probe passes", || damaged.is_ready());
+    drop((twin, damaged));
+    shell.ok("verify --data c/node-2/data");
+}
+
+#[test]
+fn a_drain_and_a_removal_have_the_history_that_remains_read_first() {
+    for command in ["drain", "remove"] {
+        let shell = with_two_archives_and_no_scrub();
+        flip_a_bit_of_the_history(&shell, 2);
+        shell.ok(&format!("admin {command} 3 {CLUSTER}"));
+        shell.kill("c/node-2/pid");
+        shell.ok("verify --data c/node-2/data");
     }
 }

@@ -11,7 +11,7 @@ pub mod feed;
 pub mod held_heads;
 pub mod holder;
 pub mod identities;
-pub mod lacked_history;
+pub mod lasting;
 pub mod mirror;
 pub mod receipts;
 pub mod revoke;

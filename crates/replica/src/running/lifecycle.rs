@@ -12,7 +12,7 @@ use crate::{
         },
         feed,
         holder::Holding,
-        identities, mirror, receipts, revoke, stopping, voter,
+        identities, lasting, mirror, receipts, revoke, stopping, voter,
     },
     running::{
         copy,
@@ -98,6 +98,7 @@ pub async fn start(node: Arc<Host>, unclaimed: ReplicaConfig) -> Result<Option<H
     node.spawn(gossip::hail_lost_followers(node.shared.clone()));
     node.spawn(keep_archive_declared(node.clone()));
     node.spawn(keep_announcing_blocks(node.clone()));
+    node.spawn(lasting::keep_comparing(node.shared.clone()));
     if node.config.name_in.is_some() {
         node.spawn(identities::run(node.clone()));
         node.spawn(identities::pin_members(node.clone()));

@@ -10,7 +10,7 @@ use crate::{
         control::{obeying::ask_leader, overview},
         held_heads,
         holder::Holding,
-        lacked_history, mirror, revoke, stopping, submit,
+        lasting, mirror, revoke, stopping, submit,
     },
     running::{lifecycle, service::Roles},
     schema::consensus::Action,
@@ -416,19 +416,19 @@ impl Replica {
         Some(self.owner.holding.lock().as_ref()?.0.last_status.lock().clone())
     }
 
+    /// Why the cluster cannot count on this server for all that it is meant to keep, in any role.
+    pub fn lack(&self) -> Option<String> {
+        lasting::lack(&self.node).or_else(|| self.holders_lack())
+    }
+
     /// Why its other role is not ready, if it has both and is still a holder.
-    pub fn holders_lack(&self) -> Option<String> {
+    fn holders_lack(&self) -> Option<String> {
         let holding = self.owner.holding.lock();
         let status = holding.as_ref()?.0.last_status.lock();
         // The server itself knows sooner whether it drains.
         let is_sound = status.ready || status.draining && status.waiting_for.is_empty();
         let is_excused = is_sound || self.map().removed.contains(&self.node.me.id);
         (!is_excused).then(|| status.waiting_for.clone())
-    }
-
-    /// What this archive has yet to copy from others, in words.
-    pub async fn lacked_history(&self) -> Result<Option<String>> {
-        lacked_history::describe(&self.node).await
     }
 
     /// Says where the status comes from that the leader asks this server for.

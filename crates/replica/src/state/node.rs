@@ -86,6 +86,8 @@ pub struct Progress {
     pub reaches_holders: bool,
     /// Why this server cannot read all of a spread base, while others can.
     pub cut_off_from_holders: Option<String>,
+    /// What it lacks of the other archives' histories, once the present store has been compared.
+    pub lacked_history: Option<Option<String>>,
     /// No voter has the next entry any more.
     pub too_far_behind: bool,
     /// The newest block whose layer a peer has refused as pruned.

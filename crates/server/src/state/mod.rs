@@ -1,7 +1,6 @@
 //! What a running server holds, and what it says of itself. [`node::Node`] holds all the rest.
 
 pub mod catching_up;
-pub mod findings;
 pub mod forks;
 pub mod limiting;
 pub mod node;

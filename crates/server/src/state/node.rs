@@ -5,10 +5,7 @@ use crate::{
     admission::{Account, Admission, Holder},
     gauges::{lag::Lag, memory::Memory, ration::Ration, stats::Counters, stats::Timings},
     settings::credentials::Identity,
-    state::{
-        findings::Findings, forks::Forks, limiting::Limiter, tasks::Tasks,
-        witness_cache::WitnessCache,
-    },
+    state::{forks::Forks, limiting::Limiter, tasks::Tasks, witness_cache::WitnessCache},
     transport::{
         gate::Gate,
         stream::Decoder,
@@ -54,7 +51,8 @@ pub(crate) struct Node {
     /// The operators' commands that have set `draining`, so that a late copy of one does not.
     pub drains: Mutex<HashSet<AttemptId>>,
     pub lag: Lag,
-    pub findings: Findings,
+    /// Why it could not confirm the tip when it last tried.
+    pub tip_failure: Mutex<Option<String>>,
     /// These three are as in a [`forkwood_replica::LoadReport`].
     pub probe_us: AtomicU32,
     pub slow_by_us: AtomicU32,
@@ -117,7 +115,7 @@ impl Node {
             draining: AtomicBool::new(false),
             drains: Mutex::default(),
             lag: Lag::default(),
-            findings: Findings::new(&config),
+            tip_failure: <_>::default(),
             probe_us: 0.into(),
             stolen_percent: 0.into(),
             avoided_by_us: 0.into(),

@@ -17,15 +17,11 @@ const TIP_TIMEOUT: Duration = Duration::from_millis(900);
 const PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Keeps the findings fresh, whether or not anyone probes.
+/// Keeps the check of the tip fresh, whether or not anyone probes.
 pub(crate) async fn run(node: Arc<Node>) {
     loop {
         node.check_tip().await;
-        let is_current = node.findings.tip.lock().is_none() && node.can_serve();
-        if is_current && node.config.archive {
-            let lack = node.replica.lacked_history().await;
-            *node.findings.history.lock() = lack.unwrap_or_else(|error| Some(error.message));
-        }
+        let is_current = node.tip_failure.lock().is_none() && node.can_serve();
         sleep(if is_current { PERIOD } else { RETRY_PAUSE }).await;
     }
 }
@@ -47,8 +43,8 @@ impl Node {
 
     /// Why it is not ready, even if it takes forks.
     pub fn lack(&self) -> Option<String> {
-        let tip = self.findings.tip.lock().clone();
-        tip.or_else(|| self.findings.history.lock().clone()).or_else(|| self.replica.holders_lack())
+        let tip_failure = self.tip_failure.lock().clone();
+        tip_failure.or_else(|| self.replica.lack())
     }
 
     /// The phase tells only after a while that a server is cut off, and never that it lags. So it
@@ -58,6 +54,6 @@ impl Node {
             Ok(store) => store.err().map(|error| error.message),
             Err(_) => Some("it is behind, or cannot confirm the tip with a majority".into()),
         };
-        *self.findings.tip.lock() = failure;
+        *self.tip_failure.lock() = failure;
     }
 }

@@ -89,7 +89,7 @@ impl Archived {
     /// Opens the archive in `dir`, and brings it up to where the base can be read. If it cannot get
     /// there, a new span starts from the base. No fold may run. It blocks.
     pub(crate) fn open(disk: &Disk, dir: &Path, state: DiskState) -> Result<Self> {
-        let archived = Self::new(Archive::open(disk, dir, state)?, state.base.started())?;
+        let archived = Self::new(Archive::open(disk, dir, state)?, state.base.started());
         let (archive, go_on) = (&archived.archive, &|| Ok(()));
         if !disk.is_read_only()
             && let Err(error) = append_taken_layers(archive, state)

@@ -3,13 +3,13 @@
 mod announce;
 mod backfill;
 mod feed;
-mod suspects;
+mod reading;
 
 use crate::{Blocks, Inner, Store};
 use arc_swap::ArcSwapOption;
 use forkwood_forks::block::{Block, Past};
 use forkwood_forks::trail::TrailedBlock;
-use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span, Suspects};
+use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span};
 use forkwood_state::chain::Chain;
 use forkwood_state::inventory::BlockSet;
 use forkwood_state::layer::Layer;
@@ -45,17 +45,14 @@ pub(crate) struct Archived {
     /// As of the last round of gathering orders.
     pub(crate) unwitnessed: Mutex<BlockSet>,
     pub(crate) announcing: Mutex<announce::Announcing>,
-    saved_suspects: Mutex<Suspects>,
-    /// Until those of the last run have been read again, nothing counts as sound.
-    pub(crate) has_unread_suspects: AtomicBool,
+    pub(crate) reading: Mutex<reading::Reading>,
 }
 
 impl Archived {
-    pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Result<Self> {
-        let suspects = archive.saved_suspects()?;
+    pub(crate) fn new(archive: Archive, opened_at: BlockNumber) -> Self {
         let (present, open, unrepaired, backfill_error, changing_spans, awaits_spans, unwitnessed) =
             Default::default();
-        Ok(Self {
+        Self {
             archive: Arc::new(archive),
             opened_at,
             present,
@@ -67,9 +64,8 @@ impl Archived {
             unwitnessed,
             lost_file: Mutex::default(),
             announcing: Mutex::default(),
-            has_unread_suspects: (suspects != Suspects::default()).into(),
-            saved_suspects: suspects.into(),
-        })
+            reading: Mutex::default(),
+        }
     }
 
     /// The store may fold up to this block.
@@ -253,8 +249,8 @@ impl Inner {
         Ok(())
     }
 
-    /// One pass over the archive's checksums. `throttle` is told the bytes read, and its error ends
-    /// the pass. It blocks.
+    /// One pass over the archive's checksums, which notes any damage. It fails only if it has left
+    /// something unread. `throttle` is told the bytes read, and its error ends the pass. It blocks.
     pub(crate) fn scrub_archive(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let Some(Archived { archive, .. }) = &self.archived else { return Ok(()) };
         // A pass can take days, and a replaced span's files stay for as long as it is held.
@@ -274,21 +270,28 @@ impl Inner {
     fn scrub_span(&self, held: &Held, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
         let span = &held.span;
         let header = |block| self.look_up(|it| it.header(block)).read();
-        let started = span.scrub_start(&self.forest.genesis);
-        started.inspect_err(|_| self.archived.iter().for_each(Archived::check_for_lost_files))?;
+        if let Err(error) = span.scrub_start(&self.forest.genesis) {
+            tracing::warn!(%error, "a file of the archive could not be written again");
+            self.archived.iter().for_each(Archived::check_for_lost_files);
+        }
         let origin = header(span.origin())?.height.0;
         let last = header(span.last())?.height.0;
         // It starts anywhere, so that a server that restarts often still covers all.
         let start = rand::random_range(origin..=last);
         for height in (start + 1..=last).chain(origin + 1..=start) {
             let Some(block) = self.canonical_at(Height(height))? else { continue };
-            throttle(span.scrub_block(block.number).map_or(0, |layer| layer.disk_bytes()))?;
+            throttle(unless_damaged(span.scrub_block(block.number).map(|it| it.disk_bytes()))?)?;
         }
         span.scrub_first(&*header(span.first())?, throttle)?;
-        if let Keys::Own(keys) = &held.keys { keys.scrub(throttle) } else { Ok(()) }
+        if let Keys::Own(keys) = &held.keys { unless_damaged(keys.scrub(throttle)) } else { Ok(()) }
     }
 
     pub(crate) fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {
         self.look_up(|chain| chain.canonical_at(height)).read()
     }
+}
+
+/// For a read that notes the damage which it meets.
+fn unless_damaged<T: Default>(read: Result<T>) -> Result<T> {
+    read.or_else(|error| if error.code == Code::Corrupt { Ok(T::default()) } else { Err(error) })
 }

@@ -1,19 +1,15 @@
 //! Saying what a store has of the old blocks and their orders.
 
 use crate::Store;
-use forkwood_state::inventory::{Inventory, Stock};
+use forkwood_state::inventory::{BlockSet, Inventory, Stock};
 use forkwood_transfer::copy::canonical_among;
-use forkwood_trees::Result;
-use std::sync::atomic::Ordering::SeqCst;
+use forkwood_trees::{Code, Result};
 
 impl Store {
     /// The blocks of its archive, if it has one, and the orders of writes that witnesses need.
     pub async fn inventory(&self) -> Result<Inventory> {
         let take = |Self { inner, .. }: &Self| {
-            let is_in_doubt = inner
-                .archived
-                .iter()
-                .any(|it| it.has_unread_suspects.load(SeqCst) || it.lost_file.lock().is_some());
+            let is_in_doubt = inner.archived.iter().any(|it| it.lost_file.lock().is_some());
             let mut inventory = inner.orders.inventory(&inner.chain)?;
             if let Some(archived) = &inner.archived {
                 let takes_blocks = inner.failures.pruning.lock().is_none();
@@ -27,6 +23,27 @@ impl Store {
             })
         };
         self.look_up(take).await?
+    }
+
+    /// Why nothing that it has can be counted on just now, whatever its inventory says.
+    pub fn doubt(&self) -> Option<String> {
+        let unread = || self.inner.archived.as_ref()?.reading.lock().doubt();
+        self.inner.forest.options.disk.hang().or_else(unread)
+    }
+
+    /// The old blocks and orders that will outlast any other server's going: those of a history that
+    /// has been read, in which no damage is known, and only as far as they are synced.
+    pub async fn lasting(&self) -> Result<Stock> {
+        if let Some(why) = self.doubt() {
+            return Err(Code::Unavailable.because(why));
+        }
+        // What any but an archive has from before the window goes at its next fold.
+        if !self.is_archive() {
+            return Ok(Stock::default());
+        }
+        let (inner, later) = (self.inner.clone(), BlockSet::after(self.tip().number));
+        forkwood_sched::off_thread(move || inner.chain_log.sync()).await?;
+        Ok(self.inventory().await?.sound.without(&Stock::of(later)))
     }
 
     /// `stock` without the ranges that have no canonical block, and with each other one beginning

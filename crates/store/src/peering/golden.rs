@@ -7,7 +7,7 @@ use bytes::Bytes;
 use forkwood_forks::publish::PublicationId;
 use forkwood_golden::Golden;
 use forkwood_state::base::query::{Query, Reply};
-use forkwood_state::inventory::Inventory;
+use forkwood_state::inventory::{Inventory, Stock};
 use forkwood_state::piece::{Packed, pack_leaf};
 use forkwood_transfer::donors::{Holdings, Relayed};
 use forkwood_transfer::peers::Request;
@@ -24,7 +24,7 @@ fn messages() {
     golden.raw_reply(of, "ReadParts Read Layer LayerInSpareTime Slice ProposalSteps Order Check");
     golden.raw_reply(of, "Copy Archive");
     golden.reply::<()>(of, "Suspect Announce KeepProposal RelaySuspect Keys PinBases Hail");
-    golden.reply::<bool>(of, "HasOrder");
+    golden.reply::<bool>(of, "HasOrder ReadHistory");
     golden.reply::<Holdings>(of, "Holdings");
     golden.reply::<Packed>(of, "Piece");
     golden.reply::<Relayed>(of, "RelayPiece");
@@ -33,6 +33,7 @@ fn messages() {
     golden.reply::<Option<Header>>(of, "FinalHeader");
     golden.reply::<Slice>(of, "CutSlice");
     golden.reply::<Inventory>(of, "Inventory");
+    golden.reply::<Stock>(of, "Lasting");
 
     let of = "CopyRequest";
     golden.requests::<CopyRequest>(of);

@@ -115,6 +115,13 @@ impl Store {
             Request::Order(block) => (inner.order_to_lend(block).await?)
                 .ok_or_else(|| Code::BlockPruned.because("it has no such order")),
             Request::Inventory => Ok(encode(&self.inventory().await?)),
+            Request::Lasting => Ok(encode(&self.lasting().await?)),
+            Request::ReadHistory { anew } => {
+                if anew {
+                    self.begin_to_read_history();
+                }
+                Ok(encode(&self.has_read_history()?))
+            }
             Request::Offer(id, content) => {
                 Ok(encode(&inner.publications.offer(id, content).await?))
             }

@@ -55,7 +55,7 @@ impl Upkeep {
         if upkeep.inner.archived.is_some() {
             upkeep.every_tick("archive-repair", Inner::repair_archive)?;
             upkeep.every_tick("archive-backfill", Inner::keep_backfilling)?;
-            upkeep.every_tick("archive-suspects", Inner::keep_suspects)?;
+            upkeep.every_tick("archive-reading", Inner::read_history)?;
             upkeep.every_tick("archive-scrub", Inner::keep_scrubbing_archive)?;
         }
         Ok(upkeep)
@@ -73,9 +73,6 @@ impl Drop for Upkeep {
         self.threads.join();
         if let Err(error) = self.inner.chain_log.sync() {
             tracing::warn!(%error, "the last commands were not saved");
-        }
-        if let Err(error) = self.inner.save_suspects() {
-            tracing::warn!(%error, "the archive's damage was not noted for the next start");
         }
         // Whoever opens the directory next will fold under any view that is left.
         let blocks = self.inner.blocks.read();

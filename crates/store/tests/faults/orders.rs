@@ -150,7 +150,7 @@ async fn no_block_is_taken_without_its_order_which_may_use_the_reserve() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn known_damage_does_not_count_as_sound_after_a_restart_until_it_is_gone() {
+async fn damage_does_not_count_as_lasting_after_a_restart_until_it_is_gone() {
     let dir = tempdir().unwrap();
     let options = || archive_options(dir.path());
     drop(with_ten_blocks(dir.path(), options()).await);
@@ -165,24 +165,26 @@ async fn known_damage_does_not_count_as_sound_after_a_restart_until_it_is_gone()
             std::fs::write(path, bytes).unwrap();
         }
     };
-    let sound = async |store: &Store| store.inventory().await.unwrap().sound;
-    let knows = |it: Stock| it.blocks.is_empty() && !it.orders.contains(BlockNumber(5));
+    // The first answer that a member gives, with no scrub.
+    let lasting = async || {
+        let options = Options { announces: true, scrub_bytes_per_s: 0, ..options() };
+        let store = Store::open(dir.path(), options).unwrap();
+        loop {
+            match store.lasting().await {
+                Ok(lasting) => return lasting,
+                Err(error) => assert!(error.message.contains("has yet to read"), "{error}"),
+            }
+            tokio::task::yield_now().await;
+        }
+    };
     flip();
-    let store =
-        Store::open(dir.path(), Options { scrub_bytes_per_s: 1 << 30, ..options() }).unwrap();
-    eventually("the scrub has found both", async || knows(sound(&store).await)).await;
-    drop(store);
-
-    let store = Store::open(dir.path(), options()).unwrap();
-    assert!(knows(sound(&store).await));
-    eventually("the rest counts", async || !sound(&store).await.is_empty()).await;
-    assert!(knows(sound(&store).await));
-    drop(store);
-
+    for _restart in 0..2 {
+        let Stock { blocks, orders } = lasting().await;
+        assert!(blocks.is_empty() && !orders.contains(BlockNumber(5)) && !orders.is_empty());
+    }
     flip();
-    let store = Store::open(dir.path(), options()).unwrap();
-    let has_it = |it: Stock| it.blocks.within(&it.orders).contains(BlockNumber(5));
-    eventually("it counts again", async || has_it(sound(&store).await)).await;
+    let Stock { blocks, orders } = lasting().await;
+    assert!(blocks.within(&orders).contains(BlockNumber(5)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -90,6 +90,12 @@ pub enum Request {
         bytes: Range<u64>,
         periods: f32,
     },
+    /// What of the receiver's history is read, sound and synced: `Stock`.
+    Lasting,
+    /// Whether the receiver has read all its history, which it may be told to do `anew`: `bool`.
+    ReadHistory {
+        anew: bool,
+    },
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -114,6 +120,8 @@ impl Request {
             | Self::FindProposal(_)
             | Self::HasOrder(_)
             | Self::Inventory
+            | Self::Lasting
+            | Self::ReadHistory { .. }
             | Self::KeepProposal(..)
             | Self::PinBases(_)
             | Self::Hail

@@ -57,6 +57,7 @@ impl Choice {
                 self.may_fail(it),
                 archived == 0,
                 has_fault(it),
+                !it.ready,
                 Reverse(archived),
                 it.role == "leader",
                 it.forks,

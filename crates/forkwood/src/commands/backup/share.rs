@@ -225,6 +225,9 @@ impl Writer<'_> {
         let statuses = self.client.status().await.into_iter().flat_map(|(_, status)| status);
         let is_wanted = |id| self.choice.server.is_none_or(|wanted| wanted == id);
         let mut ready = Vec::from_iter(statuses.filter(|it| it.serves() && is_wanted(it.id)));
+        if ready.iter().any(|it| it.ready) {
+            ready.retain(|it| it.ready);
+        }
         ready.sort_by_key(|status| (status.role == "leader", status.id));
         let turn = usize::from(self.own.place.share) - 1 + tries;
         let Some(donor) = turn.checked_rem(ready.len()).map(|at| &ready[at]) else {

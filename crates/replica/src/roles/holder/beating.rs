@@ -108,7 +108,7 @@ pub async fn obey(node: &Arc<HolderNode>, via: ServerId, briefing: Briefing) -> 
     }
     *node.seen.lock() = applied;
     take(node, orders);
-    node.dues.lock().0 = dues;
+    *node.dues.lock() = dues;
     *node.briefed.lock() = Some(Instant::now());
     save_revocations(node).await?;
     // A roster from a server that lags may lack the leader, who may have been saved at its hail.
@@ -203,7 +203,8 @@ fn report(
     let folding_ms = node.folding.lock().ms_at(&[own().map(|it| it.block.0).sum()], now);
     let fetching_ms = node.fetching.lock().ms_at(&[stats.piece_bytes, extent_bytes], now);
     let releasing_ms = node.releasing.lock().ms_at(&[all.len() as u64], now);
-    let stalled_ms = folding_ms.max(fetching_ms).max(releasing_ms);
+    let hung_ms = node.config.store.disk.write_overdue().map_or(0, |it| it.as_millis() as u64);
+    let stalled_ms = folding_ms.max(fetching_ms).max(releasing_ms).max(hung_ms);
     let extents = all.iter().map(|it| (it.extent, have(it))).collect();
     Ok(Some(HolderReport { site, version, capacity, stalled_ms, is_draining, extents }))
 }

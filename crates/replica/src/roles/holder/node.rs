@@ -12,7 +12,7 @@ use crate::{
     state::roster::HeardRoster,
 };
 use bytes::Bytes;
-use forkwood_control::{Dues, Orders, Standing};
+use forkwood_control::{Dues, Orders};
 use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{
     Holder,
@@ -67,7 +67,7 @@ pub struct HolderNode {
     /// When a leader last gave it orders.
     pub briefed: Mutex<Option<Instant>>,
     /// What it must have to be ready, as of then.
-    pub dues: Mutex<(Dues, Standing)>,
+    pub dues: Mutex<Dues>,
     /// Whether a voter has reached this very process, and the leader has not complained since.
     pub is_called: AtomicBool,
     pub drains: Mutex<Drains>,

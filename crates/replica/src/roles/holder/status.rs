@@ -35,7 +35,7 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
         node.briefed.lock().is_some_and(|at| at.elapsed() < MISSED_BEATS * HEARTBEAT_PERIOD);
     let obstacle =
         (version::check(&node.config).and(node.store()).err().map(|error| error.message))
-            .or_else(forkwood_disk::hung_read)
+            .or_else(|| node.config.store.disk.hang())
             .or_else(|| (!is_heard).then(|| "no leader takes its heartbeats".into()))
             .or_else(|| node.admission.obstacle())
             .or_else(|| {
@@ -47,10 +47,7 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
                     || format!("no voter has reached it at {} yet", node.own.site.address);
                 (!node.is_called.load(Relaxed)).then(uncalled)
             });
-    let lack = {
-        let (dues, standing) = &mut *node.dues.lock();
-        standing.lack(dues, &extents.iter().map(|it| (it.extent, have(it))).collect())
-    };
+    let lack = node.dues.lock().lack(&extents.iter().map(|it| (it.extent, have(it))).collect());
     let draining = node.drains.lock().is_draining;
     let serves = obstacle.is_none() && !draining;
     let disk_bytes = extents.iter().map(|it| it.bytes).sum::<u64>() + stats.index_bytes;

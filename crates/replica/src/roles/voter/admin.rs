@@ -88,9 +88,17 @@ async fn carry_out(node: &Host, order: Order) -> Result<u64> {
             return log_checked(node, &run, attempt, action, || raise::check(node, version)).await;
         }
         AdminCommand::PrepareStop { id } => {
+            let twins = match node.applier.position().archives.contains(&id) {
+                true => last_history::have_twins_read(node, id).await,
+                false => Vec::new(),
+            };
             let _turn = run.change_turn.lock().await;
             if !(order.accepted.copies && node.applier.position().only_holds(id)) {
-                until_allowed(node, &run, || departures::check_may_stop(node, &run, id)).await?;
+                let check = || async {
+                    departures::check_may_stop(node, &run, id).await?;
+                    last_history::check_may_stop(node, id, &twins).await
+                };
+                until_allowed(node, &run, check).await?;
             }
             return departures::mark(node, id, attempt, true).await.map(|()| 0);
         }
@@ -247,11 +255,16 @@ async fn decide(
     if let Err(error) = prepare(node, run, change).await {
         return refuse(node, attempt, error).await;
     }
+    let read = match change.remove.filter(|_| !accepted.history) {
+        Some(id) => last_history::have_twins_read(node, id).await,
+        None => Vec::new(),
+    };
     if let Some(id) = change.remove {
         identities::log_leaver(node, id, change.add.as_ref().map(|it| it.0)).await?;
     }
     let _turn = run.change_turn.lock().await;
-    let leader = match until_allowed(node, run, || check(node, run, change, accepted)).await {
+    let leader = match until_allowed(node, run, || check(node, run, change, &read, accepted)).await
+    {
         Ok(leader) => leader,
         Err(error) => return refuse(node, attempt, error).await,
     };
@@ -317,17 +330,18 @@ async fn prepare(node: &Host, run: &Incarnation, change: &MemberChange) -> Resul
     }
 }
 
-/// Whether the voters can make the change.
+/// Whether the voters can make the change. The archives that are `read` have just checked themselves.
 async fn check(
     node: &Host,
     run: &Incarnation,
     change: &MemberChange,
+    read: &[ServerId],
     accepted: Losses,
 ) -> Result<()> {
     let position = node.applier.position();
     if let Some(leaver) = change.remove {
         departures::check_is_emptied(node, leaver, accepted).await?;
-        last_history::check(node, leaver, members_after(&position, change), accepted).await?;
+        last_history::check(node, leaver, members_after(&position, change), read, accepted).await?;
     }
     if removes_follower(&position, change) {
         return Ok(());

@@ -4,13 +4,70 @@ use crate::{Losses, state::node::Node};
 use forkwood_store::peers::{Lane, READS_TIMEOUT, Request, decode, encode};
 use forkwood_store::{BlockSet, Inventory, Stock, Store};
 use forkwood_trees::{Code, Result, ServerId};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
+use serde::de::DeserializeOwned;
+use std::time::{Duration, Instant};
+
+const POLL_PAUSE: Duration = Duration::from_millis(100);
+/// An archive that has only just started gets this long to answer.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// If `id` may have a history, has every other archive read all of its own, however long that takes.
+/// Returns those that have. Only they are to be counted on.
+pub async fn have_twins_read(node: &Node, id: ServerId) -> Vec<ServerId> {
+    let read = async |twin| {
+        let (mut anew, mut heard_at) = (true, Instant::now());
+        while heard_at.elapsed() < PATIENCE {
+            match ask(node, twin, Request::ReadHistory { anew }).await {
+                Ok(true) => return Some(twin),
+                Ok(false) => (anew, heard_at) = (false, Instant::now()),
+                Err(_) => {}
+            }
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+        None
+    };
+    let position = node.applier.position();
+    let may_archive = position.possible_archives().contains(&id);
+    let twins = position.archives.iter().filter(|it| may_archive && **it != id);
+    join_all(twins.copied().map(read)).await.into_iter().flatten().collect()
+}
+
+/// What will last on these archives. One that does not answer is not counted on.
+async fn lasting_on(node: &Node, archives: impl Iterator<Item = &ServerId>) -> Stock {
+    join_all(archives.map(|id| ask(node, *id, Request::Lasting))).await.iter().flatten().sum()
+}
+
+/// Fails while the `twins` that have been read need this server to repair what they have.
+pub async fn check_may_stop(node: &Node, id: ServerId, twins: &[ServerId]) -> Result<()> {
+    if twins.is_empty() {
+        return Ok(());
+    }
+    let store = node.applier.store()?;
+    let window = window_of(&store);
+    let had = join_all(twins.iter().map(|it| inventory_of(node, *it))).await;
+    let had: Stock = had.iter().flatten().map(|it| &it.possible).sum();
+    let unsafe_there = had.without(&window).without(&lasting_on(node, twins.iter()).await);
+    if unsafe_there.blocks.is_empty() {
+        return Ok(());
+    }
+    let blocks = unsafe_there.blocks.within(&lasting_on(node, [id].iter()).await.blocks);
+    match store.canonical_among(Stock::of(blocks)).await?.blocks.first() {
+        None => Ok(()),
+        Some(block) => Err(Code::InvalidArgument.because(format!(
+            "server {id} has the only sound copy of old blocks, such as block {block}; wait until \
+             another archive has repaired its own"
+        ))),
+    }
+}
 
 /// Fails unless the `staying` are known to have all that `leaver` may have, or that is `accepted`.
+/// Of their histories, only those count that have been `read`.
 pub async fn check(
     node: &Node,
     leaver: ServerId,
     staying: Vec<ServerId>,
+    read: &[ServerId],
     accepted: Losses,
 ) -> Result<()> {
     let position = node.applier.position();
@@ -29,11 +86,10 @@ pub async fn check(
             return Ok(());
         }
     }
-    let (answer, others) = tokio::join!(ask(leaver), join_all(staying.into_iter().map(ask)));
-    // One that does not answer is not counted on. Nor is what any but an archive has from before
-    // the window, since its next fold deletes that.
-    let archives = others.iter().flatten().filter(|it| it.history.is_some());
-    let kept: Stock = archives.map(|it| &it.sound).chain([&window]).sum();
+    let archives = lasting_on(node, read.iter().filter(|it| staying.contains(it)));
+    let (answer, others, lasting) =
+        tokio::join!(ask(leaver), join_all(staying.iter().copied().map(ask)), archives);
+    let kept = lasting.with(&window);
 
     let mut lost = position.may_have(leaver, answer.as_ref().ok()).beyond(&kept);
     if let Ok(shown) = &answer {
@@ -84,9 +140,15 @@ fn lacking<'a>(window: &Stock, stores: impl Iterator<Item = &'a Inventory>) -> B
 }
 
 pub async fn inventory_of(node: &Node, id: ServerId) -> Result<Inventory> {
-    if id == node.me.id {
-        return node.applier.store()?.inventory().await;
-    }
-    let asked = node.links.ask_store(id, Lane::Reads, encode(&Request::Inventory));
+    ask(node, id, Request::Inventory).await
+}
+
+async fn ask<T: DeserializeOwned>(node: &Node, id: ServerId, request: Request) -> Result<T> {
+    let asked = async {
+        match id == node.me.id {
+            true => node.applier.store()?.answer(encode(&request)).boxed().await,
+            false => node.links.ask_store(id, Lane::Reads, encode(&request)).await,
+        }
+    };
     decode(&node.within(READS_TIMEOUT, asked).await?)
 }

@@ -131,7 +131,8 @@ pub async fn dismiss(node: &Host, run: &Incarnation, id: ServerId) -> Result<()>
     if is_newcomer(&position, id) && !is_wanted {
         let staying =
             position.goal().voter_ids().into_iter().chain(position.followers.keys().copied());
-        Box::pin(last_history::check(node, id, staying.collect(), Losses::default())).await?;
+        let (staying, archives) = (staying.collect(), Vec::from_iter(position.archives.clone()));
+        Box::pin(last_history::check(node, id, staying, &archives, Losses::default())).await?;
         let change = MemberChange { add: None, remove: Some(id) };
         let attempt = AttemptId(rand::random());
         submit_as(node, leader, Action::ChangeMembers { attempt, change }).await?;

@@ -1,0 +1,32 @@
+# What a server holds that will last
+
+**The problem.** An operator destroys a disk on another server's word: `/ready`, a drain or a removal. Testers showed eight ways in which that word was wrong. Each caller had its own idea of "has": readiness went by the config, the inventory by "pruning has not failed", and a holder by what its process remembered.
+
+## The rule
+
+| Question | Answered by | Asked by |
+|---|---|---|
+| Does this disk hang? | `Disk::hang`. Every change of a disk passes one function, which now times it | Every role's readiness, a holder's heartbeat, and the two below |
+| Can this store be counted on at all? | `Store::doubt`: not while its disk hangs, or before its history has been read | Readiness, and the next |
+| Which old blocks will outlast another server? | `Store::lasting`: the sound ones, up to a tip that it syncs before it answers | Drains and removals |
+| Has it all that the log says it keeps? | `Replica::lack` for a fork server, and `Dues::lack` for a holder | `/ready`, `status`, the metric, gRPC's health, and a backup's choice of donor |
+
+## Options
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where to time writes | In `Disk`, for each call, and for each handle with its clones | A timer for each job had missed the history's appends and all of a holder's. One list for the process would make every server of an in-process test hang with one |
+| What a hang ends | Readiness. A fork server still takes forks if no entry waits for the write | To stop serving would move clients for a slow fold |
+| How to count only what is synced | Note the tip, sync, and answer up to that tip. A hung archive does not answer | The span's last block, or the last periodic sync, trails the leader's window for as long as blocks come, so a removal under load might never pass |
+| How "not read yet" travels | As a request of its own | An inventory with no sound blocks would excuse a new or damaged twin from waiting for it |
+| Known damage over a restart | Every start reads everything | The file `suspects` carried only what had been met. It is no longer written or read |
+| When a reading is fresh enough for a command | One that is under way, or ended less than its own length ago | A new pass for each attempt never ends for a history that outlasts the command's ten minutes |
+| How the map remembers whom a fetch replaces | It keeps that holder's holding, without a seat, until the extent has all its copies again | A new field would change the stored map and the log's entries |
+| A voter that has lost its history | The archives' own rule, with nothing on its side: it is unready if another archive has old blocks | Always unready: an only archive that is emptied has nothing to wait for either |
+
+## What stands
+
+- A drain or a removal of a *holder* does not have its twins read. A removal ends only when a successor has fetched and proved each extent, but a drain counts copies whose damage the scrub has yet to meet.
+- A rollout that goes by `/ready` alone is not guarded against a bit that flips on a *running* archive after its reading. A drain before each step is.
+- A reading checks checksums. Content that is wrong under a sound checksum is left to `verify`.
+- An emptied archive whose only donor has a damaged block is never ready.
