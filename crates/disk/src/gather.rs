@@ -27,6 +27,7 @@ pub struct Gather {
     /// From the wait on, by source and offset.
     spans: Vec<Span>,
     bytes: Vec<u8>,
+    has_fallen_back: bool,
 }
 
 struct Source {
@@ -140,6 +141,12 @@ impl Gather {
             .then(|| &self.bytes[span.start + bytes.start - span.in_file.start..][..bytes.len()])
     }
 
+    /// Whether some bytes came through the page cache because their direct read did not bring them,
+    /// as when the disk's queue is full.
+    pub fn has_fallen_back(&self) -> bool {
+        self.has_fallen_back
+    }
+
     fn source_of(&self, file: &File) -> Option<usize> {
         self.sources.iter().position(|source| Arc::ptr_eq(&source.file, &file.file))
     }
@@ -216,6 +223,7 @@ impl Gather {
                 copied += length;
             }
             span.is_read = copied == span.in_file.len();
+            self.has_fallen_back |= !span.is_read;
         }
     }
 

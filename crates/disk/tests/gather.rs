@@ -36,21 +36,16 @@ fn wanting(file: &File, ranges: &[Range<usize>]) -> Gather {
     gather
 }
 
-async fn assert_reads(file: &File, content: &[u8], ranges: &[Range<usize>]) {
+/// Returns whether the kernel refused no direct read. It does while the disk's queue is full, and
+/// the page is then read into the page cache.
+async fn assert_reads(file: &File, content: &[u8], ranges: &[Range<usize>]) -> bool {
     let mut gather = wanting(file, ranges);
     gather.wait().await.unwrap();
     assert_eq!(gather.get(file, 0..4), None);
     for range in ranges.iter().rev() {
         assert_eq!(gather.get(file, range.clone()), content.get(range.clone()), "{range:?}");
     }
-}
-
-/// A disk whose queue is full refuses a direct read, which then goes through the page cache.
-async fn once_no_read_is_refused(holds: impl AsyncFn() -> bool) {
-    let began = Instant::now();
-    while !holds().await {
-        assert!(began.elapsed() < Duration::from_secs(60), "it never held");
-    }
+    !gather.has_fallen_back()
 }
 
 #[tokio::test]
@@ -77,18 +72,12 @@ async fn cached_and_cold_ranges_are_read_in_any_mixture() {
 
 #[tokio::test]
 async fn a_page_that_was_read_directly_is_kept_until_it_is_written() {
-    once_no_read_is_refused(keeps_a_page_until_it_is_written).await;
-}
-
-async fn keeps_a_page_until_it_is_written() -> bool {
     let disk = Disk::default();
-    let is_direct = disk.bypass_page_cache(8 << 20);
+    let may_be_direct = disk.bypass_page_cache(8 << 20);
     let (_dir, file, mut content) = cold_file(&disk, 8 * PAGE_BYTES);
     let ranges = [100..200, 2 * PAGE_BYTES - 50..2 * PAGE_BYTES + 50];
-    assert_reads(&file, &content, &ranges).await;
-    if is_direct && (0..3).any(|page| is_cached(&file, page)) {
-        return false;
-    }
+    let is_direct = assert_reads(&file, &content, &ranges).await && may_be_direct;
+    assert!(!is_direct || !(0..3).any(|page| is_cached(&file, page)));
 
     content[2 * PAGE_BYTES..][..10].fill(0xff);
     write_cold(&file, &[0xff; 10], 2 * PAGE_BYTES);
@@ -102,29 +91,29 @@ async fn keeps_a_page_until_it_is_written() -> bool {
     disk.bypass_page_cache(0);
     content[100..110].fill(0xff);
     assert_reads(&file, &content, &ranges).await;
-    true
 }
 
 #[tokio::test]
 async fn one_batch_of_direct_reads_in_32_reaches_the_page_cache() {
-    once_no_read_is_refused(caches_only_the_last_of_32_batches).await;
-}
-
-async fn caches_only_the_last_of_32_batches() -> bool {
     let disk = Disk::default();
     if !disk.bypass_page_cache(8 << 20) {
-        return true;
+        return;
     }
-    let (_dir, file, content) = cold_file(&disk, 40 * PAGE_BYTES);
-    for page in 1..=32 {
-        assert_reads(&file, &content, &[start_of(page)]).await;
+    let (_dir, file, content) = cold_file(&disk, 520 * PAGE_BYTES);
+    // Too far apart for the kernel to read ahead from one that was refused.
+    let (pages, last) = ((16..=512).step_by(16), 512);
+    let mut read_directly = Vec::new();
+    for page in pages {
+        if assert_reads(&file, &content, &[start_of(page)]).await && page < last {
+            read_directly.push(page);
+        }
     }
     let began = Instant::now();
-    while !is_cached(&file, 32) {
+    while !is_cached(&file, last) {
         assert!(began.elapsed() < Duration::from_secs(60), "the page cache learns nothing");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    !(1..32).any(|page| is_cached(&file, page))
+    assert_eq!(read_directly.into_iter().find(|page| is_cached(&file, *page)), None);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

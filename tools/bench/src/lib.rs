@@ -89,6 +89,8 @@ pub struct Options {
     /// Gets a line for each slot and each phase.
     pub progress: Arc<dyn Fn(&str) + Send + Sync>,
     pub tamper: Option<Tamper>,
+    /// For tests that count round trips: a proposal waits until every server has its key list.
+    pub awaits_key_lists: bool,
     /// Without it all clients have the config's identity, and the report says so.
     pub identities: Option<Identities>,
     /// The file in which process 0 records all processes' calls about the chain.
@@ -103,6 +105,7 @@ impl Default for Options {
             team: None,
             progress,
             tamper: None,
+            awaits_key_lists: false,
             identities: None,
             record: None,
         }

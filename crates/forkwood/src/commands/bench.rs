@@ -161,6 +161,7 @@ impl Args {
             progress: Arc::new(|line| eprintln!("{line}")),
             tamper: self.plant_wrong_answers.then_some(falsify),
             record: self.record.clone(),
+            ..Options::default()
         })
     }
 

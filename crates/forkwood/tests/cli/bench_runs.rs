@@ -1,7 +1,7 @@
 //! `forkwood bench` runs every kind of load on a real cluster, and notices wrong answers.
 
 use crate::support::{CLUSTER, Shell, eventually};
-use forkwood_bench::{Execution, Options, Team, Workload};
+use forkwood_bench::{Execution, Options, Span, Team, Workload};
 use forkwood_client::ClientConfig;
 use forkwood_trees::{Answer, Field};
 use rustix::process::{Pid, Signal, kill_process};
@@ -202,33 +202,37 @@ async fn a_single_false_value_link_or_low_leaf_is_caught() {
     }
 }
 
-#[test]
-fn transfers_take_a_few_round_trips_with_prefetching_and_one_a_miss_without() {
+#[tokio::test(flavor = "multi_thread")]
+async fn transfers_take_a_few_round_trips_with_prefetching_and_one_a_miss_without() {
     let shell = shell();
-    let fetches = |settings: &str| {
-        let transfers = "--set execution=transfers --set key_skew=1.2 --set txs_per_block=200";
-        let report = shell.json(&format!("bench w.toml {CLUSTER} --json {transfers} {settings}"));
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let usual = Workload {
+        execution: Execution::Transfers,
+        key_skew: 1.2,
+        txs_per_block: Span::Exactly(200),
+        ..toml::from_str(SMALL).unwrap()
+    };
+    // A validator waits 100 ms for a list to reach its server, which a busy machine can exceed.
+    let options = Options { awaits_key_lists: true, ..Options::default() };
+    let fetches = async |workload: Workload| {
+        let report = json!(forkwood_bench::run(&workload, &config, &options).await.unwrap());
         assert_clean(&report);
         ["build", "validation"].map(|kind| {
             let of_kind = &report["fetches"][kind];
             ["executions", "round_trips", "misses"].map(|key| of_kind[key].as_u64().unwrap())
         })
     };
-    // On a busy machine a list may reach a server over 100 ms late, and a validator then sends it.
-    eventually("validators need only the list", || {
-        let [[builds, round_trips, misses], [validations, loads, validators_misses]] = fetches("");
-        assert_eq!((round_trips, misses), (2 * builds, 0));
-        eprintln!("{loads} round trips and {validators_misses} misses for {validations}");
-        validators_misses == 0 && (validations..=2 * validations).contains(&loads)
-    });
+    let [[builds, round_trips, misses], [validations, loads, validators_misses]] =
+        fetches(usual.clone()).await;
+    assert_eq!((round_trips, misses, validators_misses), (2 * builds, 0, 0));
+    assert!((validations..=2 * validations).contains(&loads), "{loads} for {validations}");
     // One transfer's four reads, the list in two steps, and a dry run of two levels.
-    eventually("those that diverge need little more", || {
-        let [_, [validations, round_trips, misses]] = fetches("--set divergent_share=1");
-        assert!((1..=4 * validations).contains(&misses), "{misses} for {validations}");
-        eprintln!("{round_trips} round trips for {validations}");
-        round_trips <= (4 + 2 + 2) * validations
-    });
-    for [executions, round_trips, misses] in fetches("--set prefetch=false --set slots=1") {
+    let [_, [validations, round_trips, misses]] =
+        fetches(Workload { divergent_share: 1.0, ..usual.clone() }).await;
+    assert!((1..=4 * validations).contains(&misses), "{misses} for {validations}");
+    assert!(round_trips <= (4 + 2 + 2) * validations, "{round_trips} for {validations}");
+    let unfetched = Workload { prefetch: false, slots: 1, ..usual };
+    for [executions, round_trips, misses] in fetches(unfetched).await {
         assert!(round_trips == misses && misses > 400 * executions, "{round_trips}, {misses}");
     }
 }

@@ -10,6 +10,7 @@ use forkwood_store::peers::publication::Content;
 use forkwood_store::peers::{Request, decode};
 use forkwood_store::{Command, NoPeers, Options};
 use forkwood_trees::{AttemptId, Field, Genesis, Item, Op, Read, ServerId, TreeId, Write};
+use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -26,6 +27,9 @@ struct Servers {
     sent: Arc<AtomicUsize>,
     /// On a spread base, a publication that extends none may be fetched as a layer, and not run.
     layers_sent: Arc<AtomicU64>,
+    /// The publications that the other server has heard of, and those whose steps were offered.
+    heard: Arc<Mutex<Vec<u128>>>,
+    offered: Arc<Mutex<Vec<u128>>>,
 }
 
 impl Servers {
@@ -40,6 +44,13 @@ impl Servers {
         }
         let (sent, layers_sent) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicU64::new(0)));
         let (counted, layers) = (sent.clone(), layers_sent.clone());
+        let [heard, offered] = <[Arc<Mutex<Vec<u128>>>; 2]>::default();
+        let (announcements, offers) = (heard.clone(), offered.clone());
+        *fleet.net.watch.lock() = Some(Arc::new(move |request| match decode(request) {
+            Ok(Request::Announce(announcement)) => announcements.lock().push(announcement.id),
+            Ok(Request::Offer(id, Content::Steps | Content::NewSteps)) => offers.lock().push(id),
+            _ => {}
+        }));
         *fleet.net.tap.lock() = Some(Arc::new(move |server, request, reply| {
             counted.fetch_add(if server == ORIGIN { reply.len() } else { 0 }, Relaxed);
             // The other server has checked the only share, and so needs nothing else.
@@ -48,7 +59,7 @@ impl Servers {
             reply
         }));
         let builder = fork_of(&worlds[0], committer("builder"));
-        Self { worlds, fleet, builder, ops: Vec::new(), sent, layers_sent }
+        Self { worlds, fleet, builder, ops: Vec::new(), sent, layers_sent, heard, offered }
     }
 
     async fn run(&mut self, op: Op) {
@@ -59,10 +70,12 @@ impl Servers {
     /// Gives the bytes that the other server needed for the publication.
     async fn publish(&mut self) -> usize {
         let runs = || self.worlds[1].store().stats().previews + self.layers_sent.load(Relaxed);
-        let before = runs();
+        let (before, nth) = (runs(), self.heard.lock().len());
         // A write makes sure that there is something to publish.
         self.builder.run(&[Write::default().into(), Op::Publish]).await;
-        eventually("it has been run", async || runs() > before).await;
+        let is_offered =
+            || self.heard.lock().get(nth).is_some_and(|it| self.offered.lock().contains(it));
+        eventually("it has been run", async || runs() > before && is_offered()).await;
         self.sent.swap(0, Relaxed)
     }
 
@@ -79,11 +92,8 @@ impl Servers {
     async fn commit(mut self) {
         let whole = self.builder.fork.propose(AttemptId(1), vec![]).await.unwrap();
         let mut restored = whole.clone();
-        let mut id = None;
-        let restore = async || {
-            id = id.or_else(|| self.worlds[0].store().abridge(&mut restored));
-            id.and_then(|id| self.worlds[1].store().restore_steps(&mut restored, id)).is_some()
-        };
+        let id = self.worlds[0].store().abridge(&mut restored).unwrap();
+        let restore = async || self.worlds[1].store().restore_steps(&mut restored, id).is_some();
         eventually("the steps have arrived", restore).await;
         assert!(restored == whole);
         let commit = Command::Commit(whole);
@@ -144,8 +154,11 @@ async fn a_fork_can_be_published_faster_than_it_is_run() {
         servers.builder.run(&ops).await;
         servers.ops.extend((0..40).map(sub_block));
         servers.validate().await;
-        // Or the commit would name the 40th, which a server that hears it before the 39th lets go.
+        // Those arrive in any order, and a server keeps the last two that it has heard of. The
+        // commit names the older of two with the same steps, so that one must come after them all.
+        eventually("all have been announced", async || servers.heard.lock().len() == 40).await;
         servers.run(sub_block(40)).await;
+        servers.publish().await;
         servers.publish().await;
         servers.commit().await;
     }

@@ -16,6 +16,9 @@ pub type Hook = Arc<dyn Fn(ServerId, Lane) -> BoxFuture<'static, Result<()>> + S
 /// Is shown each request that a server has answered, and gives the reply that arrives.
 pub type Tap = Arc<dyn Fn(ServerId, &[u8], Bytes) -> Bytes + Send + Sync>;
 
+/// Is shown each request that a server has answered or refused.
+pub type Watch = Arc<dyn Fn(&[u8]) + Send + Sync>;
+
 #[derive(Clone, Default)]
 pub struct Net {
     /// `None` for a server that is down.
@@ -24,6 +27,7 @@ pub struct Net {
     pub holders: Arc<RwLock<BTreeMap<ServerId, Holder>>>,
     pub hook: Arc<Mutex<Option<Hook>>>,
     pub tap: Arc<Mutex<Option<Tap>>>,
+    pub watch: Arc<Mutex<Option<Watch>>>,
     /// A server whose requests reach no one.
     pub muted: Arc<Mutex<Option<ServerId>>>,
     /// A server that no request reaches.
@@ -98,6 +102,7 @@ impl Peers for Port {
                 (None, Some(holder)) => holder.answer(request.clone()).await,
                 (None, None) => Err(Code::Unavailable.because("it is down")),
             };
+            net.watch.lock().iter().for_each(|watch| watch(&request));
             let tap = net.tap.lock().clone();
             reply.map(|reply| tap.iter().fold(reply, |reply, tap| tap(peer, &request, reply)))
         })

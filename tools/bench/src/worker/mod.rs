@@ -108,6 +108,7 @@ impl Worker {
             origin,
             history,
             tamper: options.tamper.clone(),
+            awaits_key_lists: options.awaits_key_lists,
             chain: Default::default(),
             proposed_transfers: Default::default(),
             proposed_writes: Default::default(),

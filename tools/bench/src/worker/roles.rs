@@ -12,7 +12,7 @@ use crate::outcome::{Kind, Outcome};
 use crate::{WitnessMode, Workload, fork::AnyFork, recipe::Recipe, rng::SeededRng};
 use crate::{split::Split, tails::Finish, tally::Hosted};
 use forkwood_client::{Client, KeyList};
-use forkwood_trees::{Code, Header, Result};
+use forkwood_trees::{Answer, BlockNumber, Code, Header, KeysDigest, Read, Result, SharedKeys};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -59,7 +59,12 @@ impl Turn {
             AnyFork::View(view) if workload.verify || workload.echo_share > 0.0 => {
                 keys = view.publish_keys();
             }
-            AnyFork::View(view) => named_keys = view.publish_named_keys().unwrap_or_default(),
+            AnyFork::View(view) => {
+                named_keys = view.publish_named_keys().unwrap_or_default();
+                if shared.awaits_key_lists {
+                    until_all_servers_have(&self.client, built.recipe.base, view.keys_read()).await;
+                }
+            }
             _ => {}
         }
         let (recipe, roots) = (built.recipe, built.roots.clone());
@@ -256,4 +261,16 @@ async fn commit(shared: &Shared, done: &Executed) -> Result<Header> {
         shared.found_wrong(format!("block {} is not its fork's", header.number));
     }
     Ok(header)
+}
+
+async fn until_all_servers_have(client: &Client, base: BlockNumber, keys: KeyList) {
+    for (tree, keys) in &keys.0 {
+        let read =
+            Read::SharedValues { tree: *tree, keys: SharedKeys::Named(KeysDigest::of(keys)) };
+        for server in client.servers().iter().map(|server| client.on(server.id)) {
+            while server.read(base, vec![read.clone()]).await == [Ok(Answer::KeysUnknown)] {
+                sleep(Duration::from_millis(5)).await;
+            }
+        }
+    }
 }

@@ -35,6 +35,7 @@ pub struct Shared {
     pub origin: Arc<Origin>,
     pub history: Arc<History>,
     pub tamper: Option<Tamper>,
+    pub awaits_key_lists: bool,
     pub chain: Mutex<Arc<Chain>>,
     /// The transfers of the newest proposal, which a real one would carry.
     pub proposed_transfers: Mutex<Option<(Recipe, Arc<Block>)>>,
