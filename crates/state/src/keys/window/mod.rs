@@ -3,6 +3,7 @@
 //! It is a list of immutable buckets, so a reader takes a snapshot and no lock. A view sees only
 //! its ancestors' keys, and skips whole buckets and stretches of other blocks.
 
+mod batches;
 mod bucket;
 mod run;
 mod table;
@@ -118,10 +119,23 @@ impl<L: SortedKeys> WindowKeys<L> {
 
     fn with_layers(old: Arc<Version<L>>, layers: &[Arc<L>]) -> Result<Arc<Version<L>>> {
         let mut table = old.table.clone();
-        let mut arrivals = Vec::with_capacity(layers.iter().map(|l| table.key_count(l)).sum());
-        layers.iter().try_for_each(|layer| table.admit(layer, &mut arrivals))?;
-        if arrivals.is_empty() {
+        let sources = layers.iter().filter_map(|layer| table.admit(layer).transpose());
+        let sources = sources.collect::<Result<Vec<_>>>()?;
+        if sources.is_empty() {
             return Ok(old);
+        }
+        // As at a start, which must fit into the memory in which the window was admitted.
+        if old.buckets.is_empty() && sources.len() > 1 {
+            let mut buckets = Vec::new();
+            batches::for_each(&table, sources, |it| Bucket::build(it, &table, &mut buckets))?;
+            return Ok(Version::new(table, buckets));
+        }
+        let mut arrivals = Vec::with_capacity(sources.iter().map(|(_, keys)| keys.len()).sum());
+        for (row, keys) in sources {
+            let arrival = table.arrivals_of(row);
+            for ordinal in keys {
+                arrivals.push(arrival(ordinal)?);
+            }
         }
         if layers.len() > 1 {
             arrivals.par_sort_unstable_by(|a, b| a.0.cmp(&b.0));

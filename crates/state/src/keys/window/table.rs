@@ -7,6 +7,7 @@ use super::{
 };
 use crate::keys::entry::Entry;
 use forkwood_trees::{BlockNumber, Code, Result, TreeId};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// A removed block's slots stay until their buckets are rewritten anyway, or for at least this many
@@ -46,6 +47,9 @@ enum Row {
     /// for a while yet.
     Vacated(u64),
 }
+
+/// A layer's row, and the ordinals of its keys that have yet to arrive.
+pub type Source = (usize, Range<usize>);
 
 type Page<L> = [Option<Arc<L>>; PAGE_ROWS];
 
@@ -129,11 +133,11 @@ impl<L> Table<L> {
 }
 
 impl<L: SortedKeys> Table<L> {
-    /// Gives the layer a row, and appends its keys to `arrivals`.
-    pub fn admit(&mut self, layer: &Arc<L>, arrivals: &mut Vec<Arrival>) -> Result<()> {
+    /// Gives the layer a row, unless it has one or has no keys.
+    pub fn admit(&mut self, layer: &Arc<L>) -> Result<Option<Source>> {
         let (block, keys) = (layer.number(), layer.key_count(self.tree));
         if keys == 0 || self.rows.iter().any(|row| row.block() == Some(block)) {
-            return Ok(());
+            return Ok(None);
         }
         let is_free = |row: &Row| matches!(row, Row::Vacated(at) if *at < self.swept_to);
         let row = self.rows.iter().position(is_free).unwrap_or(self.rows.len());
@@ -147,15 +151,16 @@ impl<L: SortedKeys> Table<L> {
         self.pages.resize_with(pages, || [const { None }; PAGE_ROWS].into());
         self.set(row, Row::Held(block), Some(layer.clone()));
         self.oldest = Some(self.oldest.map_or(block, |oldest| oldest.min(block)));
-        for ordinal in 0..keys {
-            let (key, index) = layer.key(self.tree, ordinal)?;
-            arrivals.push((Entry::whole(&key, index), Slot::new(ordinal, row, index)));
-        }
-        Ok(())
+        Ok(Some((row, 0..keys)))
     }
 
-    pub fn key_count(&self, layer: &L) -> usize {
-        layer.key_count(self.tree)
+    /// Reads the keys of an admitted layer, by their ordinals.
+    pub fn arrivals_of(&self, row: usize) -> impl Fn(usize) -> Result<Arrival> {
+        let layer = self.pages[row / PAGE_ROWS][row % PAGE_ROWS].as_deref().expect("it is held");
+        move |ordinal| {
+            let (key, index) = layer.key(self.tree, ordinal)?;
+            Ok((Entry::whole(&key, index), Slot::new(ordinal, row, index)))
+        }
     }
 
     /// Whether [`Table::entry`] would not wait for the disk.
