@@ -87,7 +87,10 @@ fn fold_to(now: Situation, overdue: Overdue, quorum: usize) -> BlockNumber {
         let synced = voters.iter().filter_map(|&id| Some(fork_server(now, id)?.synced));
         reached_by(majority(voters.len()), synced).unwrap_or(from)
     });
-    let to = saved.fold(unpinned, Ord::min);
+    // A server that copies must hash again each dropped block whose layer is gone by then, and for
+    // that it reads the holders.
+    let is_copied = quorum > 0 && now.chain.is_being_copied();
+    let to = saved.chain(is_copied.then_some(from.max(overdue.pins))).fold(unpinned, Ord::min);
     // A base that has restarted may lend only a later block, and its takers wait for that.
     let is_due = quorum == 0 || to.0 >= from.0 + BATCH_BLOCKS || overdue.half > from;
     if to > from && is_due { newest_held(now, quorum, to).max(from) } else { from }

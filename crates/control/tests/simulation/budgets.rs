@@ -56,6 +56,17 @@ fn beside_a_dead_follower_a_holder_that_is_late_keeps_its_extents() {
 }
 
 #[test]
+fn holders_fold_nothing_that_a_server_which_copies_may_read_until_the_budget_is_spent() {
+    let mut world = World::new(Layout::roomy(3, 1), 0);
+    world.chain.is_being_copied = true;
+    let fold_to = world.map.floor.fold_to;
+    world.run_until(HOUR, |world| world.map.floor.fold_to > fold_to);
+    assert!((BUDGET..BUDGET + 2).contains(&(world.chain.oldest - fold_to.0)));
+    world.run(HOUR);
+    assert_eq!(world.refused_commits, 0);
+}
+
+#[test]
 fn the_floor_rises_as_far_as_extents_are_held() {
     // A block fills several extents, so the newest of the window never has all of its own.
     let layout = Layout { leaves: 0, level: 14, ..Layout::roomy(3, 1) };

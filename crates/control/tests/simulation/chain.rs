@@ -25,6 +25,7 @@ pub struct SimChain {
     drop_to: u64,
     /// The keys of the blocks in turn. Each takes a byte of disk.
     pub block_keys: Vec<u64>,
+    pub is_being_copied: bool,
     /// From server 1, the voters first.
     pub servers: Vec<ForkServer>,
 }
@@ -71,6 +72,7 @@ impl SimChain {
             history: FloorHistory::default(),
             drop_to: 0,
             block_keys: vec![0],
+            is_being_copied: false,
             servers,
         }
     }
@@ -161,6 +163,10 @@ impl Chain for SimChain {
 
     fn fork_servers(&self) -> Vec<ServerId> {
         (1..=self.servers.len() as u64).map(ServerId).collect()
+    }
+
+    fn is_being_copied(&self) -> bool {
+        self.is_being_copied
     }
 
     fn voter_sets(&self) -> Vec<Vec<ServerId>> {
