@@ -5,7 +5,7 @@ use forkwood_proto::wire::{self, Broken};
 use forkwood_trees::{Code, Field, KeysDigest, Result, SharedKeys, TreeState, WitnessRequest};
 use forkwood_witness::{MAX_MEMORY_BYTES, PartialState, longest_within};
 use std::sync::{Arc, LazyLock};
-use sysinfo::System;
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// A shorter list is sent at once, since its digest could cost a round trip.
 const LEAST_NAMED_KEYS: usize = 256;
@@ -16,7 +16,13 @@ pub fn verifier_memory_bytes() -> u64 {
     static BYTES: LazyLock<u64> = LazyLock::new(|| {
         let mut system = System::new();
         system.refresh_memory();
-        let bytes = system.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory);
+        // The limit may be on its own cgroup, as under systemd, or on the root, as in a container.
+        let (own, no_details) = (Pid::from_u32(std::process::id()), ProcessRefreshKind::nothing());
+        let only_own = ProcessesToUpdate::Some(&[own]);
+        system.refresh_processes_specifics(only_own, false, no_details.without_tasks());
+        let of_own = system.process(own).and_then(Process::cgroup_limits);
+        let limits = of_own.into_iter().chain(system.cgroup_limits());
+        let bytes = limits.map(|it| it.total_memory).fold(system.total_memory(), u64::min);
         MAX_MEMORY_BYTES.max(bytes / 2)
     });
     *BYTES
