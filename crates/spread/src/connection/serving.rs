@@ -3,7 +3,7 @@
 use super::frame::{Frame, Inbox, Kind, Outbox, Recipient, RoundSize, malformed};
 use bytes::Bytes;
 use forkwood_sched::when_woken;
-use forkwood_transfer::peers::encode;
+use forkwood_transfer::peers::{MAX_NESTED_CALLS, encode};
 use forkwood_trees::Result;
 use futures::{FutureExt, StreamExt, poll, stream::FuturesUnordered};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,6 +11,7 @@ use std::{future::poll_fn, io, pin::Pin, task::Poll, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 const REQUESTS_AT_ONCE: usize = 64;
+const _: () = assert!(MAX_NESTED_CALLS < REQUESTS_AT_ONCE, "the calls that they await need places");
 /// The serving end keeps the connection of a caller that is paused for this long, or up to twice.
 const CALLER_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -18,6 +18,7 @@ mod failed_syncs;
 mod failing_disk;
 mod header_keys;
 mod keys;
+mod nested_calls;
 mod orders;
 mod outlived_stores;
 mod pacing;

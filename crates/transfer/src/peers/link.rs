@@ -1,5 +1,6 @@
 //! Typed requests with deadlines, for tasks and for the store's own threads.
 
+use super::places::Places;
 use super::{Peers, Request, decode, encode, within};
 use bytes::Bytes;
 use forkwood_sched as sched;
@@ -18,12 +19,13 @@ pub struct Link {
     pub peers: Arc<dyn Peers>,
     pub runtime: Handle,
     closed: Arc<AtomicBool>,
+    places: Arc<Places>,
 }
 
 impl Link {
     /// Makes a link whose requests will run on the calling thread's runtime.
     pub fn new(peers: Arc<dyn Peers>) -> Self {
-        Self { peers, runtime: Handle::current(), closed: Arc::default() }
+        Self { peers, runtime: Handle::current(), closed: Arc::default(), places: Arc::default() }
     }
 
     /// Fails every wait, now and later.
@@ -52,8 +54,16 @@ impl Link {
         let peers = self.peers.clone();
         let lane = request.lane();
         let deadline = request.deadline();
+        let places = self.places.of(peer, request);
         let request = encode(request);
-        async move { within(deadline, peer, peers.ask(peer, lane, request)).await }
+        let ask = async move {
+            let _place = match &places {
+                Some(places) => places.acquire().await.ok(),
+                None => None,
+            };
+            peers.ask(peer, lane, request).await
+        };
+        within(deadline, peer, ask)
     }
 
     pub fn ask_blocking<R>(&self, peer: ServerId, request: &Request) -> Result<R>

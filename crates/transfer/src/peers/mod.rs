@@ -2,10 +2,12 @@
 
 pub mod copy;
 mod link;
+mod places;
 pub mod publication;
 mod request;
 
 pub use link::{Link, with_link};
+pub use places::MAX_NESTED_CALLS;
 pub use request::{Request, SliceRequest, decode, encode};
 
 use bytes::Bytes;
@@ -64,7 +66,7 @@ pub trait Peers: Send + Sync + 'static {
 async fn within(
     timeout: Duration,
     peer: ServerId,
-    reply: BoxFuture<'static, Result<Bytes>>,
+    reply: impl Future<Output = Result<Bytes>>,
 ) -> Result<Bytes> {
     let late = |_| Code::Unavailable.because(format!("server {peer} did not answer"));
     tokio::time::timeout(timeout, reply).await.map_err(late)?
