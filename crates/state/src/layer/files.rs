@@ -197,11 +197,16 @@ impl LayerFiles {
         }
     }
 
-    /// Every layer that is here and can be opened, with no header to check it by.
+    /// The block's layer, if it is here and can be opened, with no header to check it by.
+    pub fn open_unmatched(&self, block: BlockNumber) -> Option<Arc<Layer>> {
+        map(&self.disk.open(&self.path(block)).ok()?).ok().map(Arc::new)
+    }
+
+    /// [`LayerFiles::open_unmatched`] for every layer.
     pub fn open_all(&self) -> Result<LayerTable> {
         let open = |name: String| {
             let block = BlockNumber(name.parse().ok()?);
-            Some((block, Arc::new(map(&self.disk.open(&self.path(block)).ok()?).ok()?)))
+            Some((block, self.open_unmatched(block)?))
         };
         Ok(self.disk.list(&self.dir)?.into_iter().filter_map(open).collect())
     }

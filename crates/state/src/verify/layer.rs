@@ -66,7 +66,7 @@ impl DiskState<'_> {
 }
 
 /// Checks that each node that `layer` changes is, in `stored`, the hash of what is below it.
-fn verify_hashes(stored: &DiskTree, layer: &Layer) -> Result<()> {
+pub(super) fn verify_hashes(stored: &DiskTree, layer: &Layer) -> Result<()> {
     let tree = stored.layout.tree;
     let hasher = stored.hasher;
     let lowest = group_level(stored.layout.kind);

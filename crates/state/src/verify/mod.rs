@@ -6,6 +6,7 @@
 
 mod archive;
 mod base;
+mod folded;
 mod layer;
 mod list;
 

@@ -63,6 +63,7 @@ impl Inner {
             }
             CopyRequest::Order { session, block } => {
                 self.chain.read().check_exists(block)?;
+                sessions.note_reached(session, block);
                 // The session gets it before its file is deleted.
                 let on_disk = self.orders.read_unmatched(block)?.map(|order| order.0);
                 encode(&on_disk.map_or_else(|| sessions.order(session, block), |it| Ok(Some(it)))?)

@@ -69,9 +69,8 @@ impl Inner {
         self.pace.note_folded(plan.fold.iter().filter(is_new).count());
         let folded = self.forest.base.folded();
         let done = plan.fold.iter().filter(|layer| layer.number() <= folded);
-        done.clone().for_each(|layer| {
-            self.sessions.keep(layer, self.forest.options.budgets().pin_budget_bytes)
-        });
+        let budget = self.pin_budget();
+        done.clone().for_each(|layer| self.sessions.keep(layer, budget.bytes, budget.layers));
         let done: Vec<BlockNumber> = done.map(|layer| layer.number()).collect();
         self.forest.change_layer_set(|layer_set| layer_set.folded = folded);
         for tree in self.forest.trees() {

@@ -18,6 +18,7 @@ mod failed_syncs;
 mod failing_disk;
 mod header_keys;
 mod keys;
+mod long_copies;
 mod nested_calls;
 mod orders;
 mod outlived_stores;

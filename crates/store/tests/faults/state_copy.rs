@@ -12,21 +12,24 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::{TempDir, tempdir};
 
-struct Donors {
-    history: Arc<History>,
-    net: Net,
-    stores: [Store; 2],
-    dirs: [TempDir; 2],
-    fetched: Arc<AtomicU64>,
+pub struct Donors {
+    pub history: Arc<History>,
+    pub net: Net,
+    pub stores: [Store; 2],
+    pub dirs: [TempDir; 2],
+    pub fetched: Arc<AtomicU64>,
 }
 
 impl Donors {
-    async fn new(seed: u64, leaves: u64, commands: usize) -> Self {
-        let history = Arc::new(History::new(seed, leaves, commands, 20, Field::from_noise).await);
+    pub async fn new(seed: u64, leaves: u64, commands: usize) -> Self {
+        Self::of(History::new(seed, leaves, commands, 20, Field::from_noise).await, |it| it).await
+    }
+
+    pub async fn of(history: History, edit: fn(Options) -> Options) -> Self {
+        let history = Arc::new(history);
         let (net, dirs) = (Net::default(), [tempdir().unwrap(), tempdir().unwrap()]);
-        let stores = dirs
-            .each_ref()
-            .map(|dir| history.create(dir.path(), &quick_options(dir.path())).unwrap());
+        let create = |dir: &TempDir| history.create(dir.path(), &edit(quick_options(dir.path())));
+        let stores = dirs.each_ref().map(create).map(Result::unwrap);
         for (id, store) in (1..).zip(&stores) {
             history.run_to(store, 5).await;
             net.join(ServerId(id), store);
@@ -56,7 +59,7 @@ impl Donors {
         *self.net.hook.lock() = Some(hook);
     }
 
-    async fn copy(&self, dir: &Path, options: &Options, donor: u64) -> Result<()> {
+    pub async fn copy(&self, dir: &Path, options: &Options, donor: u64) -> Result<()> {
         let fetched = self.fetched.clone();
         let count = move |bytes| _ = fetched.fetch_add(bytes, Relaxed);
         copy_state(dir, options, self.net.peers_of(ServerId(3)), ServerId(donor), count)
@@ -65,7 +68,7 @@ impl Donors {
     }
 
     /// Checks the copy, and that it can carry on with the history.
-    async fn check(&self, dir: &Path) {
+    pub async fn check(&self, dir: &Path) {
         let store = Store::open(dir, quick_options(dir)).unwrap();
         assert!(applied(&store) >= 5);
         self.history.check(&store, 29).await;

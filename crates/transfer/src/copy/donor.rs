@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 const MAX_SESSIONS: usize = 16;
 /// Beside those, so that no mirror keeps a member from copying.
 const MAX_MIRRORS_SESSIONS: usize = 4;
+/// Sessions may always keep this many mappings, which is several batches of folds.
+const MIN_MAPPINGS: u64 = 1024;
 /// An unused session ends after this, which is long enough for the borrower to restart.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -47,7 +49,8 @@ impl CopySessions {
     }
 
     /// Pruning calls this with each folded layer, before it takes the layer off the layer set.
-    pub fn keep(&self, layer: &Layer, budget_bytes: u64) {
+    /// The budgets are those for pins. That of layers is for all sessions together.
+    pub fn keep(&self, layer: &Layer, budget_bytes: u64, budget_layers: u64) {
         let mut table = self.0.lock();
         table.gone = layer.number();
         table.sessions.retain(|&id, session| {
@@ -56,6 +59,12 @@ impl CopySessions {
             }
             session.kept_bytes(id) <= budget_bytes
         });
+        while table.kept_mappings() as u64 > budget_layers.max(MIN_MAPPINGS) {
+            let kept = |(_, it): &(_, &CopySession)| it.folded.len() + it.pruned_of_window();
+            let (&largest, _) = table.sessions.iter().max_by_key(kept).expect("one keeps them");
+            tracing::warn!("a copy has fallen too far behind the chain, and must start again");
+            table.sessions.remove(&largest);
+        }
     }
 
     /// Pruning calls this before it deletes a block's order, which `read` gives.
@@ -68,6 +77,15 @@ impl CopySessions {
         for session in self.0.lock().sessions.values_mut().filter(|it| was_lent(it)) {
             session.orders.insert(block, order.clone());
         }
+    }
+
+    /// A borrower takes the window's layers and their orders in turn, so it has those before `block`.
+    pub fn note_reached(&self, id: SessionId, block: BlockNumber) {
+        let mut table = self.0.lock();
+        let Some(session) = table.sessions.get_mut(&id) else { return };
+        let passed = LentFile::LayerBody(BlockNumber(0))..LentFile::LayerBody(block);
+        session.rest.extract_if(passed, |_, _| true).for_each(drop);
+        session.orders = session.orders.split_off(&block);
     }
 
     /// The order of a lent layer that has no file any more. `None` if it had none.
@@ -163,16 +181,34 @@ fn ended(file: LentFile) -> Error {
     Code::Unavailable.because(format!("the session that lent {file:?} has ended"))
 }
 
+impl SessionTable {
+    /// Linux allows a process 65,530, and aborts it at the next. Sessions share the folded layers.
+    fn kept_mappings(&self) -> usize {
+        let folded = self.sessions.values().map(|session| session.folded.len()).max();
+        self.sessions.values().map(CopySession::pruned_of_window).sum::<usize>()
+            + folded.unwrap_or(0)
+    }
+}
+
 impl CopySession {
+    /// The lent bodies that are pruned, and are not among the folded ones.
+    fn pruned_bodies(&self) -> impl Iterator<Item = &Bytes> {
+        let pruned = LentFile::LayerBody(BlockNumber(0))..=LentFile::LayerBody(self.folded_after);
+        self.rest.range(pruned).map(|(_, body)| body)
+    }
+
+    fn pruned_of_window(&self) -> usize {
+        self.pruned_bodies().count() + self.orders.len()
+    }
+
     fn was_lent(&self, block: BlockNumber) -> bool {
         self.rest.contains_key(&LentFile::LayerBody(block))
     }
 
     /// A member soon ends the session in which it was lent the window. A mirror need not.
     fn kept_bytes(&self, id: SessionId) -> u64 {
-        let pruned = LentFile::LayerBody(BlockNumber(0))..=LentFile::LayerBody(self.folded_after);
-        let bodies = self.rest.range(pruned).map(|(_, body)| body);
-        let of_window = bodies.chain(self.orders.values().flatten()).filter(|_| is_a_mirrors(id));
+        let of_window = self.pruned_bodies().chain(self.orders.values().flatten());
+        let of_window = of_window.filter(|_| is_a_mirrors(id));
         self.folded.values().chain(of_window).map(|bytes| bytes.len() as u64).sum()
     }
 

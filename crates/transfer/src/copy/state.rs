@@ -30,6 +30,9 @@ use std::time::Duration;
 /// How often, and how long, the donor is given time to reach the blocks that pieces were of.
 const CATCH_UP_TRIES: u32 = 25;
 const CATCH_UP_PAUSE: Duration = Duration::from_millis(200);
+/// A copy without all the leaves can fold nothing early. It has at most so many layers from before
+/// its donor's window, since it opens them all at once, and Linux allows 65,530 mappings.
+const MAX_OPEN_LAYERS: u64 = 1 << 15;
 
 #[derive(Serialize, Deserialize)]
 struct Progress {
@@ -51,6 +54,30 @@ struct Progress {
 }
 
 impl Progress {
+    /// The block that the copy began with.
+    fn origin(&self) -> BlockNumber {
+        self.parts[0].manifest.folding.folded
+    }
+
+    fn lacks_leaves(&self) -> bool {
+        self.parts.len() <= self.parts[0].manifest.cut.parts().max(1).into()
+    }
+
+    /// How many blocks have come up to `layers_through`, the dropped ones too.
+    fn age(&self) -> u64 {
+        self.layers_through.serial().saturating_sub(self.origin().serial()).into()
+    }
+
+    /// Whether its donor has folded more layers meanwhile than it may keep open. It then only stores
+    /// those, with links that skip the earlier ones, and folds them before it opens the rest.
+    fn is_long(&self, options: &Options) -> bool {
+        !self.lacks_leaves() && self.age() > options.pin_budget_layers
+    }
+
+    fn is_too_long(&self) -> bool {
+        self.lacks_leaves() && self.age() > MAX_OPEN_LAYERS
+    }
+
     /// Whether it is a member's copy of a spread state, which is little more than its layers.
     fn is_all_layers(&self, purpose: Purpose) -> bool {
         matches!(purpose, Purpose::Join) && self.parts[0].manifest.cut == Cut::TopOnly
@@ -230,9 +257,8 @@ impl StateCopy<'_> {
     fn run(&self, saved: Option<Progress>, purpose: Purpose) -> Result<ChainSummary> {
         let is_lent = saved.as_ref().map_or(Ok(false), |saved| self.can_resume(saved))?;
         let fits = |saved: &Progress| {
-            let parts = saved.parts[0].manifest.cut.parts();
-            let lacks_leaves = saved.parts.len() <= parts.max(1).into();
-            self.takes_only_top(lacks_leaves) == lacks_leaves
+            let lacks_leaves = saved.lacks_leaves();
+            self.takes_only_top(lacks_leaves) == lacks_leaves && !saved.is_too_long()
         };
         let saved = saved.filter(fits);
         let is_sound = |saved: &Progress| saved.is_all_layers(purpose) && !saved.has_failed;

@@ -15,7 +15,7 @@ use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
@@ -97,7 +97,8 @@ impl Borrower<'_> {
     }
 
     /// Adds a lent layer to `files` and `layer_set`, unless it is there already or its parent is
-    /// not. That is so only for a dropped block that nobody can read.
+    /// not. That is so only for a dropped block that nobody can read. One that only `files` has is
+    /// linked anew.
     pub fn add_layer(
         &self,
         files: &LayerFiles,
@@ -107,7 +108,9 @@ impl Borrower<'_> {
         if block <= layer_set.folded || layer_set.layers.contains_key(&block) {
             return Ok(());
         }
-        let body = self.gather(block, bytes).map_or_else(|| self.read_layer(block, bytes), Ok)?;
+        let fetch = || self.gather(block, bytes).map_or_else(|| self.read_layer(block, bytes), Ok);
+        let here = files.open_unmatched(block).filter(|layer| layer.check_body().is_ok());
+        let body = here.map_or_else(|| fetch().map(Arc::new), Ok)?;
         if body.parent() == layer_set.folded || layer_set.layers.contains_key(&body.parent()) {
             let layer = files.write_durably(block, &body.linked_into(layer_set)?)?;
             layer_set.layers.insert(block, layer);

@@ -64,7 +64,13 @@ impl StateCopy<'_> {
     /// A layer that fails costs one repair, not another copy.
     fn check(&self, progress: &Progress) -> Result<OfflineStore> {
         let link = self.borrower.link;
-        let store = OfflineStore::open_at(&self.options.disk, &self.staging.new)?;
+        let (disk, paths, go_on) = (&self.options.disk, &self.staging.new, || link.check_open());
+        let is_long = progress.is_long(self.options);
+        let early = (progress.layers_through, self.options.pin_budget_layers);
+        let store = match is_long {
+            true => OfflineStore::open_folding(disk, paths, early, &go_on)?,
+            false => OfflineStore::open_at(disk, paths)?,
+        };
         store.verify_chain()?;
         for (&(block, tree), &state) in &progress.roots {
             let header = store.chain.read().if_canonical(block)?;
@@ -72,7 +78,10 @@ impl StateCopy<'_> {
                 return Err(Code::Corrupt.because(format!("the donors differ on block {block}")));
             }
         }
-        let check = |state: DiskState| state.verify_window(&|| link.check_open());
+        let check = |state: DiskState| {
+            state.verify_window(&go_on)?;
+            if is_long { store.verify_folded(progress.origin(), &go_on) } else { Ok(()) }
+        };
         check_repairing(&store, (link, &self.donors), check).map(|()| store)
     }
 

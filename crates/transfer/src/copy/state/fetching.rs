@@ -1,6 +1,6 @@
 //! Fetching a store's parts, and then its layers and its chain.
 
-use super::{CATCH_UP_PAUSE, Progress, Purpose, StateCopy};
+use super::{CATCH_UP_PAUSE, MAX_OPEN_LAYERS, Progress, Purpose, StateCopy};
 use crate::copy::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
 use crate::peers::copy::{CopyRequest, LentFile, Rest};
 use forkwood_state::base::manifest;
@@ -14,6 +14,8 @@ use std::cell::RefCell;
 
 /// The chain file is written in stretches of this size.
 const CHAIN_STRETCH_BYTES: usize = 16 * CHUNK_BYTES;
+/// The donor learns after so many layers that it can let go of them.
+const LAYERS_PER_LISTING: usize = 256;
 
 impl StateCopy<'_> {
     /// `None` if the floor has passed most of a spread state's layers meanwhile. Such a copy would end
@@ -24,19 +26,13 @@ impl StateCopy<'_> {
             self.borrower.spare_the_donor()?;
         }
         let files = LayerFiles::at(&self.options.disk, &self.staging.new.layers);
-        let folded = progress.parts[0].manifest.folding.folded;
-        let layer_set = RefCell::new(LayerSet { folded, layers: files.open_all()? });
+        let folded = progress.origin();
+        let layers =
+            if progress.is_long(self.options) { <_>::default() } else { files.open_all()? };
+        let layer_set = RefCell::new(LayerSet { folded, layers });
         let progress = RefCell::new(progress);
-        // This is what keeps the donor's session small, and a later call able to resume.
-        let keep_up = || {
-            let after = progress.borrow().layers_through;
-            let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
-            for lent in self.borrower.folded_layers(after)?.ok_or_else(gone)? {
-                self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
-                progress.borrow_mut().layers_through = lent.0;
-            }
-            self.save(&progress.borrow())
-        };
+        let keep_up =
+            || self.keep_up(&files, &mut layer_set.borrow_mut(), &mut progress.borrow_mut());
         let mut started = self.fetch_parts(&progress, purpose, &keep_up)?;
         while let Purpose::Chain(shares) = purpose {
             if let Some(blocks) = shares(folded) {
@@ -48,7 +44,7 @@ impl StateCopy<'_> {
             keep_up()?;
         }
         let rest = self.borrow_rest(started)?;
-        let is_here = |block| layer_set.borrow().layers.contains_key(block);
+        let is_here = |block: &BlockNumber| files.open_unmatched(*block).is_some();
         let lacking = rest.layers.iter().filter(|(block, _)| !is_here(block));
         // A layer's links add up to half of its body.
         self.make_room(rest.chain_bytes + lacking.map(|(_, bytes)| bytes * 3 / 2).sum::<u64>())?;
@@ -60,6 +56,14 @@ impl StateCopy<'_> {
             Ok(folded.is_none_or(|folded| folded.last().map_or(after, |it| it.0) > middle))
         };
         keep_up()?;
+        if progress.borrow().is_long(self.options) {
+            let progress = &mut *progress.borrow_mut();
+            // The links that follow may not fit an earlier chain.
+            progress.has_window = false;
+            self.save(progress)?;
+            let folded = progress.layers_through.min(rest.oldest);
+            layer_set.replace(LayerSet { folded, layers: <_>::default() });
+        }
         let orders = self.staging.orders();
         for (count, &lent) in rest.layers.iter().enumerate() {
             self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
@@ -84,6 +88,39 @@ impl StateCopy<'_> {
         progress.borrow_mut().has_window = true;
         self.save(&progress.borrow())?;
         Ok(Some(progress.into_inner()))
+    }
+
+    /// Fetches the layers that the donor has folded. This is what keeps its session small, and a later
+    /// call able to resume.
+    fn keep_up(
+        &self,
+        files: &LayerFiles,
+        layer_set: &mut LayerSet,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        loop {
+            let after = progress.layers_through;
+            let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
+            let listing = self.borrower.folded_layers(after)?.ok_or_else(gone)?;
+            for &lent in listing.iter().take(LAYERS_PER_LISTING) {
+                if !progress.is_long(self.options) {
+                    self.borrower.add_layer(files, layer_set, lent)?;
+                } else if files.open_unmatched(lent.0).is_none() {
+                    let (folded, layers) = (progress.layers_through, <_>::default());
+                    self.borrower.add_layer(files, &mut LayerSet { folded, layers }, lent)?;
+                }
+                progress.layers_through = lent.0;
+            }
+            self.save(progress)?;
+            if progress.is_too_long() {
+                return Err(Code::Overloaded.because(format!(
+                    "over {MAX_OPEN_LAYERS} blocks have come during this copy, so it must start again"
+                )));
+            }
+            if listing.len() <= LAYERS_PER_LISTING {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the newest block that any piece is of.
