@@ -13,6 +13,8 @@ Servers must meet before they can log anything, and a member may be down. So a n
 | Before the list is logged or learned | Any |
 | While a member is not pinned | A caller with that member's name, or whoever is at an address that this server dials |
 
+[Both cases have since been narrowed](bugs/unpinned-name-admits-a-stranger.md) to the key at that member's own address.
+
 `KnownRevocations::was_admitted` is that condition. It is all that still reads the authorities that 0.5.0 logged, and nothing adds to them. It is stricter than 0.5.0 in rare cases, such as a holder that alone had another authority in a restored cluster. Such a server needs a renewal that names the cluster.
 
 It is looser in one case. A server with a named certificate and no logged authorities, as an empty one, takes a nameless one of the authority that `init` made for this cluster, at an address that it dials ([a first version took any](bugs/empty-server-copies-from-nameless.md)), since [it could otherwise never join](bugs/named-empty-server-refuses-its-peers.md). It then answers that key too. We first left that out, but voters that start together must each hear from all the others before they vote.

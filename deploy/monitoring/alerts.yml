@@ -206,5 +206,5 @@ groups:
         expr: forkwood_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
-          action: Run `forkwood issue renewal`, and copy the file over the server's. It needs no restart.
+          summary: "The certificate of {{ $labels.instance }}, or an authority in its `ca`, expires within 30 days"
+          action: Run `forkwood issue renewal`, and copy the file over the server's. Renew or replace an authority, and then take the old one out of `ca`. Neither needs a restart.

@@ -23,6 +23,8 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The life of an authority, and the default for what it issues.
 pub const DEFAULT_DAYS: u32 = 3650;
+/// The life of an authority, with which all that it has issued ends.
+const MOST_DAYS: u32 = 36_500;
 
 /// A certificate authority, kept as `ca.pem` and `ca.key` in a directory.
 pub struct Authority {
@@ -38,7 +40,7 @@ impl Authority {
     }
 
     fn create_on(disk: Disk, dir: &Path, cluster: &str) -> Result<Self> {
-        let mut params = params(&forkwood_server::authority_name(cluster), &[], DEFAULT_DAYS)?;
+        let mut params = params(&forkwood_server::authority_name(cluster), &[], MOST_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = new_key().map_err(in_file(dir))?;
@@ -205,7 +207,7 @@ fn holder_params(
 
 fn params(name: &str, hosts: &[String], days: u32) -> Result<CertificateParams> {
     let invalid = |why: String| Code::InvalidArgument.because(why);
-    if !(1..=36_500).contains(&days) {
+    if !(1..=MOST_DAYS).contains(&days) {
         return Err(invalid(format!("a certificate lasts 1 to 36,500 days, not {days}")));
     }
     let (uris, hosts): (Vec<_>, Vec<_>) = hosts.iter().partition(|it| it.contains("://"));

@@ -3,6 +3,7 @@
 
 #![warn(missing_docs)]
 
+mod authorities;
 mod overview;
 mod reloading;
 mod settings;
@@ -19,6 +20,7 @@ pub mod proto {
     pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("forkwood");
 }
 
+pub use authorities::{Authorities, end_of};
 pub use reloading::Reloading;
 pub use settings::{in_file, read_settings};
 pub use tls::TlsFiles;

@@ -1,6 +1,6 @@
 //! The files of one mutual-TLS identity, as rustls settings for either end.
 
-use crate::{Reloading, in_file};
+use crate::{Authorities, Reloading, in_file};
 use forkwood_trees::Result;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -12,14 +12,14 @@ use tokio_rustls::rustls::{
     CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext},
     DigitallySignedStruct,
     Error::InvalidCertificate,
-    RootCertStore, SignatureScheme,
+    SignatureScheme,
     client::{
-        ResolvesClientCert, WebPkiServerVerifier,
+        ResolvesClientCert,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
-    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    server::danger::ClientCertVerifier,
     sign::CertifiedKey,
 };
 
@@ -76,7 +76,7 @@ impl TlsFiles {
     /// Any other fault is for the other end to judge, which may trust other authorities.
     fn check_dates(&self) -> Result<()> {
         let chain = certificates(&self.cert)?;
-        match self.verifier()?.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()) {
+        match self.authorities()?.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()) {
             Err(
                 why @ InvalidCertificate(
                     Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. },
@@ -91,10 +91,9 @@ impl TlsFiles {
         certificates(&self.cert)
     }
 
-    /// What judges a caller's chain of certificates by `ca`, which is read once.
-    pub fn verifier(&self) -> Result<Arc<dyn ClientCertVerifier>> {
-        let builder = WebPkiClientVerifier::builder_with_provider(self.roots()?, provider());
-        builder.build().map_err(in_file(&self.ca))
+    /// What judges the other end's chain of certificates by `ca`, which is read once.
+    pub fn authorities(&self) -> Result<Authorities> {
+        Authorities::new(&self.ca, certificates(&self.ca)?, provider())
     }
 
     /// Each handshake uses the files as they then are, so they can be renewed while it is in use.
@@ -119,7 +118,7 @@ impl TlsFiles {
 
     /// The settings of a listener that demands a certificate from `ca`. The files are read once.
     pub fn for_server(&self) -> Result<rustls::ServerConfig> {
-        let clients = self.verifier()?;
+        let clients = Arc::new(self.authorities()?);
         let chain = certificates(&self.cert)?;
         let key = self.private_key()?;
         let mut config = rustls::ServerConfig::builder_with_provider(provider())
@@ -133,22 +132,10 @@ impl TlsFiles {
     }
 
     fn load_caller(&self) -> Result<Loaded> {
-        let servers =
-            WebPkiServerVerifier::builder_with_provider(self.roots()?, provider()).build();
+        let servers = self.authorities()?;
         let own =
             CertifiedKey::from_der(certificates(&self.cert)?, self.private_key()?, &provider());
-        Ok(Loaded {
-            servers: servers.map_err(in_file(&self.ca))?,
-            own: Arc::new(own.map_err(in_file(&self.cert))?),
-        })
-    }
-
-    fn roots(&self) -> Result<Arc<RootCertStore>> {
-        let mut roots = RootCertStore::empty();
-        for certificate in certificates(&self.ca)? {
-            roots.add(certificate).map_err(in_file(&self.ca))?;
-        }
-        Ok(Arc::new(roots))
+        Ok(Loaded { servers, own: Arc::new(own.map_err(in_file(&self.cert))?) })
     }
 
     fn private_key(&self) -> Result<PrivateKeyDer<'static>> {
@@ -160,7 +147,7 @@ impl TlsFiles {
 struct Caller(Reloading<Loaded>);
 
 struct Loaded {
-    servers: Arc<WebPkiServerVerifier>,
+    servers: Authorities,
     own: Arc<CertifiedKey>,
 }
 
@@ -186,10 +173,10 @@ impl ServerCertVerifier for Caller {
         certificate: &CertificateDer,
         intermediates: &[CertificateDer],
         name: &ServerName,
-        ocsp: &[u8],
+        _ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        self.0.current().servers.verify_server_cert(certificate, intermediates, name, ocsp, now)
+        self.0.current().servers.verify_server_cert((certificate, intermediates), name, now)
     }
 
     fn verify_tls12_signature(

@@ -85,6 +85,20 @@ fn an_upgraded_cluster_admits_nameless_certificates_only_with_its_members_keys()
     until_ready(&shell, 4);
 }
 
+/// Every cluster calls its servers `node-ID`, so a shared authority gives that name many times.
+#[test]
+fn the_name_of_a_member_that_has_been_down_since_the_upgrade_admits_nobody() {
+    let shell = released_cluster("node");
+    let serve = |id| shell.serve(&format!("c/node-{id}"));
+    let _voters = [1, 2, 3].map(serve);
+    until_ready(&shell, 3);
+    issue(&shell, "c", "node-4", "twin", None);
+    shell.fails(tip_as(&shell, "c", "twin"), &["revoked"]);
+    let _late = [serve(4)];
+    until_ready(&shell, 4);
+    shell.fails(tip_as(&shell, "c", "twin"), &["revoked"]);
+}
+
 #[test]
 fn an_empty_server_joins_nameless_peers_whether_its_certificate_names_the_cluster_or_not() {
     let shell = released_cluster("node");

@@ -25,7 +25,7 @@ fn messages() {
     golden.requests::<Request>(of);
     golden.raw_reply(of, "Store StoreAfter ToLeader Status");
     golden.reply::<()>(of, "Chosen HoldLog Hail Introduce Resume Drain CallBack FinishRemoval");
-    golden.reply::<()>(of, "Farewell CheckIdentity HasSeen");
+    golden.reply::<()>(of, "Farewell CheckIdentity HasSeen Revoke");
     golden.reply::<bool>(of, "TryWrite Submit HasHad ReachesHolders Reaches");
     golden.reply::<StreamAppendResult<Types>>(of, "Append");
     golden.reply::<Ballot>(of, "PreVote Vote");

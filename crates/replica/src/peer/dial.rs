@@ -3,6 +3,7 @@
 use super::full_packets::PacketSize;
 use crate::schema::config::{AdmitPeer, Expulsion};
 use forkwood_proto::wire::{Counted, Names, Traffic, connect_to_any};
+use forkwood_trees::ServerId;
 use hyper_util::rt::TokioIo;
 use std::{
     io,
@@ -34,6 +35,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 #[derive(Clone)]
 pub(super) struct Dialer {
+    pub peer: ServerId,
     /// `host:port`.
     pub address: String,
     pub names: Arc<Names>,
@@ -59,7 +61,8 @@ impl Dialer {
             TlsConnector::from(tls).connect(name, BufReader::with_capacity(READ_BYTES, tcp));
         let socket = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let Some(admit) = self.admit else { return Ok(Box::new(socket)) };
-        let expulsion = admit(socket.get_ref().1.peer_certificates().unwrap_or_default())?;
+        let expulsion =
+            admit(self.peer, socket.get_ref().1.peer_certificates().unwrap_or_default())?;
         let expulsion: Expulsion = Box::pin(forkwood_sched::when_woken(expulsion));
         Ok(Box::new(Admitted { socket, expulsion: Ok(expulsion) }))
     }
@@ -67,7 +70,7 @@ impl Dialer {
     /// Hangs up once the peer has shown its certificate.
     pub async fn certificate(self) -> Option<Vec<u8>> {
         let (show, shown) = std::sync::mpsc::channel();
-        let admit: AdmitPeer = Arc::new(move |chain| {
+        let admit: AdmitPeer = Arc::new(move |_, chain| {
             show.send(chain.first().map(|own| own.to_vec())).map_err(io::Error::other)?;
             Err(io::ErrorKind::ConnectionAborted.into())
         });

@@ -265,7 +265,7 @@ impl Links {
 
     /// What a server shows in a handshake now. `None` if it is silent, or without TLS.
     pub async fn certificate_of(&self, id: ServerId, timeout: Duration) -> Option<Vec<u8>> {
-        let dialer = self.dialer(&*self.link(id).ok()?);
+        let dialer = self.dialer(id, &*self.link(id).ok()?);
         tokio::time::timeout(timeout, dialer.certificate()).await.ok()?
     }
 
@@ -322,7 +322,7 @@ impl Links {
             runtime: self.reads_runtimes[size as usize].clone(),
             sent_bytes: self.sent_bytes.clone(),
         };
-        let dialer = Dialer { delivery_timeout: DELIVERY_TIMEOUT, ..self.dialer(&link) };
+        let dialer = Dialer { delivery_timeout: DELIVERY_TIMEOUT, ..self.dialer(to, &link) };
         let started = Connection::start(opening, dialer.connect());
         link.bare[size as usize] = Some((started.clone(), envelope));
         Ok(started)
@@ -389,8 +389,9 @@ impl Links {
         (3 * DELIVERY_TIMEOUT / 2).max(3 * self.config.leader_lease) + distance
     }
 
-    fn dialer(&self, link: &Link) -> Dialer {
+    fn dialer(&self, peer: ServerId, link: &Link) -> Dialer {
         Dialer {
+            peer,
             address: link.address.clone(),
             names: self.names.clone(),
             tls: self.config.tls.clone(),
@@ -406,7 +407,8 @@ impl Links {
         if !link.lanes.contains_key(&lane) {
             // The connection lives on the replica's runtime, whichever task asked for it.
             let _entered = self.runtime.enter();
-            let channel = self.dialer(&link).channel().map_err(|error| unreachable(to, error))?;
+            let channel =
+                self.dialer(to, &link).channel().map_err(|error| unreachable(to, error))?;
             link.lanes.insert(lane, channel);
         }
         Ok((link.lanes[&lane].clone(), link.cut.clone()))
@@ -504,7 +506,7 @@ mod tests {
         use tokio::io::AsyncWriteExt;
         let (_deaf, config) = peer_and_caller().await;
         let links = Links::new(config.into(), watch::channel(<_>::default()).1, Handle::current());
-        let dialer = links.dialer(&links.link(ServerId(1)).unwrap());
+        let dialer = links.dialer(ServerId(1), &links.link(ServerId(1)).unwrap());
         let (mut socket, entry) = (dialer.connect().await.unwrap(), vec![0; 64 << 20]);
         // The limit only turns a hang into a failure.
         let sent = tokio::time::timeout(60 * STALL, socket.write_all(&entry)).await.unwrap();

@@ -138,6 +138,9 @@ pub enum Request {
     HasSeen(LogId),
     /// From a mirror, with the last receipt that this voter gave it: `Option<Receipt>`.
     SwapReceipt(Option<Receipt>),
+    /// From a holder, which refuses these names though its roster lacks them: `()`. The receiver
+    /// refuses them too, and gets them logged.
+    Revoke(crate::Revocations),
 }
 
 /// A [`Request::Submit`] or [`Request::Append`] whose published blocks lack their steps.

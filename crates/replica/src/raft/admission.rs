@@ -4,8 +4,9 @@
 //! a copy to become current, so the voters cannot be made to wait for that too. They are served once
 //! sound logs show who they are. That takes no leader, and no more than a voter's own survey does.
 //!
-//! A revoked key can say anything, so a server that has saved its voters is *wary* until then. It asks
-//! only those, and those whom they name, and knows each by the name that it gave at its own address.
+//! A revoked key can say anything, so a server that has data is *wary* until then. It asks only the
+//! voters on its disk and in its config, and those whom they name, and knows each by the name that it
+//! gave at its own address.
 
 use super::survey::{self, Heard, Standing};
 use crate::{
@@ -39,7 +40,7 @@ pub type Contact = (ServerId, String);
 pub struct Admission {
     /// Whether it has every revocation that was acknowledged before its start.
     is_open: AtomicBool,
-    has_saved_voters: AtomicBool,
+    has_data: AtomicBool,
     /// Each voter's last answer.
     heard: Mutex<Heard>,
     /// Whom it asks.
@@ -51,13 +52,16 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// Takes the voters that this server has on its disk. Without TLS nobody is revoked.
+    /// For a server that starts with data. It takes the voters that are `saved` there, of which there
+    /// are none before its first contact. Without TLS nobody is revoked.
     pub fn start_from(&self, saved: impl IntoIterator<Item = Contact>, config: &ReplicaConfig) {
         let mut contacts = self.contacts.lock();
-        for contact in saved {
-            contacts.insert(contact);
-            self.has_saved_voters.store(config.tls.is_some() && !config.store.mirror, Release);
+        contacts.extend(saved);
+        if contacts.is_empty() {
+            contacts.extend(listed_voters(config));
         }
+        let can_ask = config.tls.is_some() && !config.store.mirror && !contacts.is_empty();
+        self.has_data.store(can_ask, Release);
     }
 
     pub fn is_open(&self) -> bool {
@@ -65,7 +69,7 @@ impl Admission {
     }
 
     pub fn is_wary(&self) -> bool {
-        !self.is_open() && self.has_saved_voters.load(Acquire)
+        !self.is_open() && self.has_data.load(Acquire)
     }
 
     pub async fn until_not_wary(&self) {
@@ -132,7 +136,7 @@ impl Admission {
             Store(_) | StoreAfter { .. } | ChainRecords { .. } | Entries { .. } | LogTail { .. }
             // These change its log, its vote or its duties.
             | Append(_) | Chosen(_) | Vote { .. } | HandOver(_) | SkipTo { .. } | Fence { .. }
-            | Cut { .. } | Resume { .. } | Drain { .. } => self.check_name(name),
+            | Cut { .. } | Resume { .. } | Drain { .. } | Revoke(_) => self.check_name(name),
             _ => Ok(()),
         }
     }
@@ -169,8 +173,7 @@ impl Admission {
         config: &ReplicaConfig,
         hearsay: impl Fn() -> Vec<ServerId>,
     ) {
-        let listed = config.members.iter().filter(|it| it.role == Role::Voter);
-        self.contacts.lock().extend(listed.map(|it| (it.id, it.address.clone())));
+        self.contacts.lock().extend(listed_voters(config));
         let (mut asked, mut asking) = (BTreeSet::new(), FuturesUnordered::new());
         while !self.is_open() {
             let more = hearsay().into_iter().filter(|_| !self.is_wary());
@@ -205,6 +208,11 @@ impl Admission {
         self.names.lock().extend(name);
         self.note(voter, standing);
     }
+}
+
+fn listed_voters(config: &ReplicaConfig) -> impl Iterator<Item = Contact> {
+    let listed = config.members.iter().filter(|it| it.role == Role::Voter);
+    listed.map(|it| (it.id, it.address.clone()))
 }
 
 pub async fn ask<T: DeserializeOwned>(links: &Links, to: ServerId, request: Request) -> Result<T> {
@@ -261,7 +269,7 @@ mod tests {
 
     #[test]
     fn a_wary_server_knows_a_voter_by_its_certificate_and_takes_no_strangers_word() {
-        let it = Admission { has_saved_voters: true.into(), ..Admission::default() };
+        let it = Admission { has_data: true.into(), ..Admission::default() };
         it.take_answer(ServerId(1), log(0, &[&[1]]), Some("node-1".into()));
         let passes = |name, request| it.screen(ServerId(1), Some(name), &request).is_ok();
         let hail = || Request::Hail { address: "forger:1".into() };
@@ -282,7 +290,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "a forged answer was believed")]
     fn a_revoked_voter_that_forges_its_answer_at_its_old_address_is_not_served() {
-        let it = Admission { has_saved_voters: true.into(), ..Admission::default() };
+        let it = Admission { has_data: true.into(), ..Admission::default() };
         it.take_answer(ServerId(1), log(0, &[&[1]]), Some("node-1".into()));
         let is_served = it.check(ServerId(1)).and(it.check_name(Some("node-1"))).is_ok();
         assert!(!is_served, "a forged answer was believed");

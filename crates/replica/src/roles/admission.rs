@@ -14,6 +14,9 @@ use std::{
 
 /// Call it once the store is open, and before any peer is answered.
 pub fn start_from_store(node: &Host) {
+    if node.applier.store().is_err() {
+        return;
+    }
     let position = node.applier.position();
     let saved = position.voters.nodes().map(|(id, voter)| (*id, voter.addr.clone()));
     node.admission.start_from(saved, &node.config);

@@ -127,7 +127,7 @@ async fn bid_farewell(node: &Host, id: ServerId, identity: String) {
     let Some(name_in) = node.config.name_in else { return };
     // It may report its removal, and be destroyed, so no restart may need to hear from it.
     node.applier.make_durable(node.applier.applied()).await;
-    let links = node.links.admitting(Arc::new(move |chain| {
+    let links = node.links.admitting(Arc::new(move |_, chain| {
         match chain.first().is_some_and(|own| name_in(own) == identity) {
             true => Ok(Box::pin(pending())),
             false => Err(std::io::Error::other("it has another name")),
@@ -178,7 +178,7 @@ fn unpinned(position: &Position) -> Option<Pins> {
 
 async fn shown_pin(node: &Host, id: ServerId) -> Option<Pin> {
     let certificate = if id == node.me.id { None } else { Some(shown(node, id).await?) };
-    node.config.pin_of.as_ref()?(certificate)
+    node.config.pin_of.as_ref()?(id, certificate)
 }
 
 pub async fn members_named(node: &Host, name: &Revoked) -> Result<Vec<ServerId>> {

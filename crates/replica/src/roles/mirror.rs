@@ -239,6 +239,7 @@ async fn a_mirror_can_neither_join_nor_write_nor_hold_back_the_floor() {
     for request in [
         Request::Submit { leader, submission, built_on: None, layer_bytes: None, by: None },
         Request::Hail { address: "b:1".into() },
+        Request::Revoke(<_>::default()),
         Request::HasSeen(consensus::LogId::new(leader, 1)),
         Request::ToLeader { question: ToLeader::Health, leader_only: false },
         Request::LogTail { from: 0, last: consensus::LogId::new(leader, 1) },

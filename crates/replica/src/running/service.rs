@@ -112,7 +112,8 @@ fn admit(node: &Host, from: ServerId, request: &Request) -> Result<()> {
         Request::Store(_)
         | Request::StoreAfter { .. }
         | Request::ChainRecords { .. }
-        | Request::Entries { .. } => node.admit(from),
+        | Request::Entries { .. }
+        | Request::Revoke(_) => node.admit(from),
         Request::Abridged(whole) => admit(node, from, &whole.request),
         _ => Ok(()),
     }
@@ -188,6 +189,9 @@ async fn answer(node: &Arc<Host>, from: ServerId, request: Request) -> Result<By
         Request::Furthest => encode(&furthest(node)),
         Request::HasSeen(entry) => encode(&node.run()?.told.note(entry, format!("server {from}"))),
         Request::Ping => encode(&node.health()),
+        Request::Revoke(names) => {
+            encode(&crate::KnownRevocations::learn(&node.config.revocations, &names))
+        }
         Request::HoldLog { is_advancing } => encode(&control::hold_for_a_copy(node, is_advancing)),
         Request::Store(request) => return node.applier.store()?.answer(request).await,
         Request::StoreAfter { block, wait, request } => {

@@ -46,17 +46,17 @@ pub struct Member {
     pub role: Role,
 }
 
-/// Is shown the certificates of a peer that was dialled. It refuses the connection, or gives a
+/// Is shown the certificates of a peer that was dialled as that id. It refuses the connection, or gives a
 /// future that says when, and why, the connection must end.
 pub type AdmitPeer = Arc<
-    dyn Fn(&[rustls::pki_types::CertificateDer<'static>]) -> std::io::Result<Expulsion>
+    dyn Fn(ServerId, &[rustls::pki_types::CertificateDer<'static>]) -> std::io::Result<Expulsion>
         + Send
         + Sync,
 >;
 /// Reads the identity from a certificate.
 pub type NameIn = fn(&[u8]) -> String;
 /// Gives the pin for a peer's certificate, or without one for this server's own, unless it is refused.
-pub type PinOf = Arc<dyn Fn(Option<Vec<u8>>) -> Option<Pin> + Send + Sync>;
+pub type PinOf = Arc<dyn Fn(ServerId, Option<Vec<u8>>) -> Option<Pin> + Send + Sync>;
 /// Gives the identity that this server shows now.
 pub type OwnName = Arc<dyn Fn() -> String + Send + Sync>;
 pub type Expulsion = futures::future::BoxFuture<'static, &'static str>;

@@ -6,7 +6,7 @@ use crate::schema::{
     registry::Registry,
     revoked::{Inherited, Revocations},
 };
-use forkwood_trees::Result;
+use forkwood_trees::{Result, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -43,8 +43,8 @@ impl Past {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shown {
     ByACaller,
-    /// It has seen that key at an address that it dialled, or has it itself.
-    AtAMembersAddress,
+    /// It has seen that key where it dialled this server, or is that server itself.
+    AtAddressOf(ServerId),
 }
 
 /// What one run of a server has learned of the cluster's revocations.
@@ -83,27 +83,26 @@ impl KnownRevocations {
             Some(named) => named == cluster,
             None => {
                 self.past.pins.as_ref().is_some_and(|pins| pins.has_key(&it.key))
-                    || self.awaits(it, shown) && self.was_admitted(it, shown, cluster, own)
+                    || self.awaits(shown) && self.was_admitted(it, cluster, own)
             }
         };
         self.check(it).is_err() || it.is_a_servers && !is_of_this_cluster()
     }
 
-    /// Whether it may be a member's that is not pinned yet. Servers must meet before they can log
-    /// any pin, and up to release 0.4.0 the log did not have their names.
-    fn awaits(&self, it: &Credential, shown: Shown) -> bool {
-        let is_its = |(_, name)| shown == Shown::AtAMembersAddress || name == it.name;
-        self.past.pins.as_ref().is_none_or(|pins| pins.awaited().any(is_its))
+    /// Whether it is at the address of a member that is not pinned yet. Servers must meet before they
+    /// can log any pin. A name shows nothing, since every cluster gives the same ones.
+    fn awaits(&self, shown: Shown) -> bool {
+        let Shown::AtAddressOf(member) = shown else { return false };
+        self.past.pins.as_ref().is_none_or(|pins| pins.awaited().any(|(id, _)| id == member))
     }
 
     /// Whether release 0.5.0 would surely have admitted this nameless certificate. There is one
     /// exception: a server that knows nothing yet must ask those that its config names, if their
     /// authority was made for this cluster.
-    fn was_admitted(&self, it: &Credential, shown: Shown, cluster: &str, own: &Credential) -> bool {
+    fn was_admitted(&self, it: &Credential, cluster: &str, own: &Credential) -> bool {
         let Past { inherited, authorities: OldAuthorities { trusted, of_servers }, .. } =
             &self.past;
-        let must_ask = trusted.is_empty() && shown == Shown::AtAMembersAddress;
-        let needs_no_name = own.is_nameless() || must_ask && it.was_made_for(cluster);
+        let needs_no_name = own.is_nameless() || trusted.is_empty() && it.was_made_for(cluster);
         let has_own_issuer = of_servers.contains(&it.issuer)
             || needs_no_name && (inherited.is_empty() || it.was_made_for(cluster));
         // A name could be given again by an authority that the earlier cluster had not known.
@@ -120,7 +119,6 @@ impl KnownRevocations {
 mod tests {
     use super::{Shown::*, *};
     use crate::schema::pins::Pin;
-    use forkwood_trees::ServerId;
 
     fn nameless(name: &str, issuer: &str) -> Credential {
         let key = format!("{name} of {issuer}");
@@ -146,9 +144,9 @@ mod tests {
         KnownRevocations { past, ..<_>::default() }
     }
 
-    /// From a caller, and at a member's address.
+    /// From a caller, and at the address of server 2.
     fn admits(known: &KnownRevocations, it: Credential, own: &Credential) -> [bool; 2] {
-        [ByACaller, AtAMembersAddress].map(|shown| !known.refuses(&it, shown, "new", own))
+        [ByACaller, AtAddressOf(ServerId(2))].map(|shown| !known.refuses(&it, shown, "new", own))
     }
 
     #[test]
@@ -164,12 +162,14 @@ mod tests {
     }
 
     #[test]
-    fn a_pin_admits_one_key_and_an_awaited_member_its_name_or_address() {
+    fn a_pin_admits_one_key_and_an_awaited_member_only_what_its_own_address_shows() {
         let (mut known, own) = (restored(&["Old"], "Acme"), nameless("node-1", "Acme"));
         let pins = [Pin::of(own.clone()), Pin::Awaited("node-2".into())];
         known.past.pins = Some(Pins((1..).map(ServerId).zip(pins).collect()));
         assert_eq!(admits(&known, own.clone(), &own), [true; 2]);
-        assert_eq!(admits(&known, nameless("node-2", "Acme"), &own), [true; 2]);
+        let awaited = nameless("node-2", "Acme");
+        assert_eq!(admits(&known, awaited.clone(), &own), [false, true]);
+        assert!(known.refuses(&awaited, AtAddressOf(ServerId(1)), "new", &own));
         assert_eq!(admits(&known, nameless("node-2", "Old"), &own), [false; 2]);
         let twin = Credential { key: "another".into(), ..own.clone() };
         assert_eq!(admits(&known, twin.clone(), &own), [false, true]);
@@ -181,20 +181,23 @@ mod tests {
     fn an_upgrade_admits_no_server_that_was_refused_before() {
         for old in [&[][..], &["Old"]] {
             let (known, own) = (restored(old, "Forkwood new"), nameless("node-1", "Forkwood new"));
-            assert_eq!(admits(&known, nameless("node-2", "Forkwood new"), &own), [true; 2]);
+            assert_eq!(admits(&known, nameless("node-2", "Forkwood new"), &own), [false, true]);
             assert_eq!(admits(&known, nameless("node-1", "Old"), &own), [false; 2]);
         }
         // Release 0.4.0 restored this one, and logged no authority.
         let (mut known, own) = (restored(&[], "Acme"), nameless("node-3", "Forkwood new"));
         known.past.authorities = OldAuthorities::default();
-        assert_eq!(admits(&known, nameless("node-4", "Forkwood new"), &own), [true; 2]);
+        assert_eq!(admits(&known, nameless("node-4", "Forkwood new"), &own), [false, true]);
         assert_eq!(admits(&known, nameless("node-4", "Old"), &own), [false; 2]);
 
         let known = restored(&["Old"], "Acme");
-        assert_eq!(admits(&known, nameless("node-4", "Acme"), &named("node-3", "new")), [true; 2]);
+        assert_eq!(
+            admits(&known, nameless("node-4", "Acme"), &named("node-3", "new")),
+            [false, true]
+        );
 
         let (known, own) = (restored(&["Acme"], "Acme"), nameless("node-3", "Acme"));
-        assert_eq!(admits(&known, nameless("node-4", "Acme"), &own), [true; 2]);
+        assert_eq!(admits(&known, nameless("node-4", "Acme"), &own), [false, true]);
         assert_eq!(admits(&known, nameless("node-2", "Acme"), &own), [false; 2]);
 
         let mut all_named = KnownRevocations::default();

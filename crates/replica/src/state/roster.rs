@@ -91,6 +91,11 @@ impl HeardRoster {
         self.newest.lock().as_ref().map(|roster| roster.limits.clone())
     }
 
+    /// Those of `known` that the log lacked. Without a roster it cannot tell, and gives none.
+    pub fn unlogged(&self, known: &Revocations) -> Revocations {
+        self.newest.lock().as_ref().map(|roster| known.without(&roster.revoked)).unwrap_or_default()
+    }
+
     pub fn digest(&self) -> Option<[u8; 32]> {
         self.newest.lock().as_ref().map(|roster| roster.digest())
     }

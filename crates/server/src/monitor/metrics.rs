@@ -6,7 +6,7 @@ use crate::admission::Level;
 use crate::gauges::stats::histogram::{Counts, Histogram};
 use crate::gauges::stats::time_split::PARTS;
 use forkwood_control::{Health, Map, ZoneHealth};
-use forkwood_proto::{TlsFiles, proto::ServerStatus};
+use forkwood_proto::{TlsFiles, end_of, proto::ServerStatus};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text::encode},
@@ -16,6 +16,7 @@ use prometheus_client::{
 use std::{
     fmt,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::UNIX_EPOCH,
 };
 
 /// The status's counters that are exported: their key there, their name here, and their meaning.
@@ -190,8 +191,8 @@ impl Scrape {
             scrape.gauge("disk_free_bytes", "Free space beside its data", free_bytes);
         }
         if let Some(unix_s) = config.tls.as_ref().and_then(expiry_unix_s) {
-            let help = "When the first of its certificates expires";
-            scrape.gauge("certificate_expiry_timestamp_seconds", help, unix_s as u64);
+            let help = "When the first of its own and its authorities' certificates expires";
+            scrape.gauge("certificate_expiry_timestamp_seconds", help, unix_s);
         }
         scrape
     }
@@ -300,9 +301,9 @@ fn escaped(value: &str) -> String {
     value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }
 
-/// When the server's own chain of certificates expires.
-fn expiry_unix_s(files: &TlsFiles) -> Option<i64> {
-    let pem = std::fs::read(&files.cert).ok()?;
-    let blocks = x509_parser::pem::Pem::iter_from_buffer(&pem).map_while(Result::ok);
-    blocks.filter_map(|block| Some(block.parse_x509().ok()?.validity().not_after.timestamp())).min()
+/// When the first certificate expires, of the server's own chain and of the authorities that it trusts.
+fn expiry_unix_s(files: &TlsFiles) -> Option<u64> {
+    let (chain, authorities) = (files.chain().ok()?, files.authorities().ok()?);
+    let first = chain.iter().filter_map(end_of).chain(authorities.ends().iter().copied()).min()?;
+    Some(first.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
 }

@@ -87,7 +87,8 @@ async fn run(
         let for_peers = config.tls.as_ref().map(|files| files.for_client_if(check_own));
         replica_config.tls = for_peers.transpose()?.map(Into::into);
         replica_config.admit_peer = gate.clone().map(Gate::for_dialling);
-        replica_config.pin_of = gate.clone().map(|it| Arc::new(move |cert| it.pin_of(cert)) as _);
+        replica_config.pin_of =
+            gate.clone().map(|it| Arc::new(move |id, cert| it.pin_of(id, cert)) as _);
         replica_config.own_name = gate.clone().map(|it| Arc::new(move || it.own_name()) as _);
         replica_config.name_in = gate.is_some().then_some(|it| Identity::from_certificate(it).name);
     }

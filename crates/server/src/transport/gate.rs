@@ -3,12 +3,12 @@
 use crate::ServerConfig;
 use crate::settings::authority::{cluster_uri, provenance};
 use crate::settings::credentials::{Access, Identity};
-use forkwood_proto::{Reloading, TlsFiles, in_file, wire::Socket};
+use forkwood_proto::{Authorities, Reloading, TlsFiles, in_file, wire::Socket};
 use forkwood_replica::{AdmitPeer, Credential, KnownRevocations, Pin, Revocations, Shown};
-use forkwood_trees::{Error, Result};
+use forkwood_trees::{Error, Result, ServerId};
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     io,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -32,14 +32,14 @@ pub(crate) struct Gate {
     cluster: String,
     tls: Reloading<Tls>,
     revocations: watch::Receiver<KnownRevocations>,
-    /// The keys of the nameless peers that it has dialled. Voters that start together must call each
-    /// other before any has a pin.
-    met: Mutex<BTreeSet<String>>,
+    /// The keys of the nameless peers that it has dialled, and as whom. Voters that start together
+    /// must call each other before any has a pin.
+    met: Mutex<BTreeMap<String, ServerId>>,
 }
 
 struct Tls {
     acceptor: TlsAcceptor,
-    verifier: Arc<dyn ClientCertVerifier>,
+    verifier: Authorities,
     own: Identity,
 }
 
@@ -55,11 +55,11 @@ impl Gate {
         let tls = files.follow_if(check, move |files| {
             let mut tls = files.for_server()?;
             tls.alpn_protocols = vec![protocol.into()];
-            let (verifier, chain) = (files.verifier()?, files.chain()?);
+            let (verifier, chain) = (files.authorities()?, files.chain()?);
             // Callers may trust an authority that this server does not.
             let is_trusted =
                 verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok();
-            let own = Identity::from_chain(&chain, &*verifier).filter(|_| is_trusted);
+            let own = Identity::from_chain(&chain, &verifier).filter(|_| is_trusted);
             let own = own.unwrap_or_else(|| unverified(&chain));
             Ok(Tls { acceptor: Arc::new(tls).into(), verifier, own })
         })?;
@@ -81,9 +81,9 @@ impl Gate {
         let socket = tls.acceptor.accept(socket).await?;
         let chain = socket.get_ref().1.peer_certificates().unwrap_or_default();
         let mut identity =
-            Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
-        let is_met = self.met.lock().contains(&identity.provenance.key);
-        let shown = if is_met { Shown::AtAMembersAddress } else { Shown::ByACaller };
+            Identity::from_chain(chain, &tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
+        let met = self.met.lock().get(&identity.provenance.key).copied();
+        let shown = met.map_or(Shown::ByACaller, Shown::AtAddressOf);
         if self.refuses(&tls, &identity, shown) {
             (identity.roles, identity.is_revoked) = (Vec::new(), true);
         }
@@ -93,17 +93,17 @@ impl Gate {
 
     /// The same test for the peers that this server dials, since the leader dials its voters.
     pub fn for_dialling(self: Arc<Self>) -> AdmitPeer {
-        Arc::new(move |chain| {
+        Arc::new(move |id, chain| {
             let tls = self.tls.current();
             let identity =
-                Identity::from_chain(chain, &*tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
-            let shown = Shown::AtAMembersAddress;
+                Identity::from_chain(chain, &tls.verifier).ok_or(io::ErrorKind::InvalidData)?;
+            let shown = Shown::AtAddressOf(id);
             if self.refuses(&tls, &identity, shown) {
                 let who = identity.as_refused_by(&self.cluster);
                 return Err(io::Error::other(format!("{who} is revoked")));
             }
             if identity.credential().is_nameless() {
-                self.met.lock().insert(identity.provenance.key.clone());
+                self.met.lock().insert(identity.provenance.key.clone(), id);
             }
             // The dialler follows the files by itself, and may have had older ones.
             let pass = Pass { verified_by: None, ..self.pass(&tls, &identity, shown, chain) };
@@ -118,7 +118,8 @@ impl Gate {
         shown: Shown,
         chain: &[CertificateDer<'static>],
     ) -> Pass {
-        let expires = tls.own.expires.into_iter().chain(other.expires).min();
+        let (other_end, expires) =
+            (other.expires, tls.own.expires.into_iter().chain(other.expires).min());
         let own_end = tls.own.expires.filter(|_| other.roles.contains(&Access::Peer));
         let (credential, was_revoked) = (other.credential(), other.is_revoked);
         let (chain, verified_by) = (chain.to_vec(), Some(tls.clone()));
@@ -131,6 +132,7 @@ impl Gate {
             was_revoked,
             expires,
             own_end,
+            other_end,
         }
     }
 
@@ -147,10 +149,10 @@ impl Gate {
     }
 
     /// A [`ReplicaConfig::pin_of`](forkwood_replica::ReplicaConfig::pin_of).
-    pub fn pin_of(&self, certificate: Option<Vec<u8>>) -> Option<Pin> {
+    pub fn pin_of(&self, id: ServerId, certificate: Option<Vec<u8>>) -> Option<Pin> {
         let tls = self.tls.current();
         let shown = certificate.map_or_else(|| tls.own.clone(), |it| unverified(&[it.into()]));
-        (!self.refuses(&tls, &shown, Shown::AtAMembersAddress)).then(|| Pin::of(shown.credential()))
+        (!self.refuses(&tls, &shown, Shown::AtAddressOf(id))).then(|| Pin::of(shown.credential()))
     }
 
     /// Fails if no peer would admit this server, going by the data that it has opened. One that its
@@ -182,11 +184,11 @@ pub(crate) fn own_certificate_check(
     config: &ServerConfig,
     revocations: watch::Receiver<KnownRevocations>,
 ) -> Arc<impl Fn(&TlsFiles) -> Result<()> + use<>> {
-    let cluster = config.cluster.clone();
+    let (cluster, id) = (config.cluster.clone(), config.id);
     Arc::new(move |files: &TlsFiles| {
         let (own, known) = (unverified(&files.chain()?).credential(), revocations.borrow());
         known.revoked.check(&own.name).map_err(|why| in_file(&files.cert)(why.message))?;
-        match known.refuses(&own, Shown::AtAMembersAddress, &cluster, &own) {
+        match known.refuses(&own, Shown::AtAddressOf(id), &cluster, &own) {
             true => Err(lacks_name(files, &cluster)),
             false => Ok(()),
         }
@@ -228,6 +230,8 @@ pub(crate) struct Pass {
     expires: Option<SystemTime>,
     /// On a link to a peer, when the certificate runs out that this server showed.
     own_end: Option<SystemTime>,
+    /// When the other end's chain runs out, by the authorities as they were.
+    other_end: Option<SystemTime>,
 }
 
 impl Pass {
@@ -270,7 +274,7 @@ impl Pass {
                 return "its authority is no longer trusted";
             }
             if self.is_time_to_relink() {
-                return "this server has a new certificate";
+                return "a certificate has been renewed";
             }
         }
         sleep(EXPIRY_GRACE).await;
@@ -287,11 +291,15 @@ impl Pass {
 
     /// Each check is as likely as any other to say so, up to one that is well before the end.
     fn is_time_to_relink(&self) -> bool {
-        let left = self.own_end.and_then(|end| end.duration_since(SystemTime::now()).ok());
-        left.map(|left| left.saturating_sub(EXPIRY_GRACE)).is_some_and(|left| {
-            left < RELINKING_TIME
-                && self.gate.tls.current().own.expires > self.own_end
-                && rand::random_range(0..=left.div_duration_f32(CHECK_PERIOD) as u32) == 0
-        })
+        let is_drawn = |end: Option<SystemTime>| {
+            let left = end.and_then(|end| end.duration_since(SystemTime::now()).ok());
+            left.map(|left| left.saturating_sub(EXPIRY_GRACE)).is_some_and(|left| {
+                left < RELINKING_TIME
+                    && rand::random_range(0..=left.div_duration_f32(CHECK_PERIOD) as u32) == 0
+            })
+        };
+        let tls = self.gate.tls.current();
+        is_drawn(self.own_end) && tls.own.expires > self.own_end
+            || is_drawn(self.other_end) && tls.verifier.end_of_chain(&self.chain) > self.other_end
     }
 }

@@ -7,7 +7,7 @@ use forkwood_server::{Limits, ServerConfig};
 use forkwood_trees::{Genesis, Seed};
 
 /// One of the first server's, by its whole name.
-async fn scrape(cluster: &Cluster, name: &str) -> Option<f64> {
+pub async fn scrape(cluster: &Cluster, name: &str) -> Option<f64> {
     let (page, name) = (monitor_page(cluster, "metrics").await, format!("forkwood_{name}"));
     let line = page.lines().find(|line| line.split(['{', ' ']).next() == Some(&name))?;
     Some(line.rsplit_once(' ').unwrap().1.parse().unwrap())

@@ -9,6 +9,7 @@ mod commit_outcome;
 mod digests;
 mod draining;
 mod early_seals;
+mod ended_authorities;
 mod ending_copies;
 mod equal_calls;
 mod events;

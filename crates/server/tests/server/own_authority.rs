@@ -21,13 +21,15 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls};
 
-const DAY: Duration = Duration::from_secs(24 * 3600);
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
 
-struct Company {
+pub struct Company {
     dir: PathBuf,
-    intermediate: CertifiedIssuer<'static, KeyPair>,
+    pub intermediate: CertifiedIssuer<'static, KeyPair>,
     /// The same intermediate, for a further day.
-    renewed: String,
+    pub renewed: String,
+    /// And one that ended yesterday.
+    pub ended: String,
 }
 
 fn named(name: &str, hosts: &[String]) -> CertificateParams {
@@ -40,7 +42,7 @@ fn named(name: &str, hosts: &[String]) -> CertificateParams {
 
 impl Company {
     /// `life` is that of the intermediate certificate.
-    fn new(dir: PathBuf, life: Duration) -> Self {
+    pub fn new(dir: PathBuf, life: Duration) -> Self {
         let authority = |name| {
             let mut params = named(name, &[]);
             params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
@@ -51,13 +53,21 @@ impl Company {
         let root = CertifiedIssuer::self_signed(root, root_key).unwrap();
         fs::create_dir(&dir).unwrap();
         fs::write(dir.join("root.crt"), root.pem()).unwrap();
-        let mut longer = params.clone();
-        longer.not_after += DAY;
-        let renewed = longer.signed_by(&key, &root).unwrap().pem();
-        Self { dir, renewed, intermediate: CertifiedIssuer::signed_by(params, key, &root).unwrap() }
+        let [renewed, ended] =
+            [params.not_after + DAY, (SystemTime::now() - DAY).into()].map(|end| {
+                let mut twin = params.clone();
+                twin.not_after = end;
+                twin.signed_by(&key, &root).unwrap().pem()
+            });
+        Self {
+            dir,
+            renewed,
+            ended,
+            intermediate: CertifiedIssuer::signed_by(params, key, &root).unwrap(),
+        }
     }
 
-    fn issue(&self, name: &str, unit: &str, hosts: &[String], life: Duration) -> TlsFiles {
+    pub fn issue(&self, name: &str, unit: &str, hosts: &[String], life: Duration) -> TlsFiles {
         let mut params = named(name, hosts);
         params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
         params.extended_key_usages = vec![ClientAuth, ServerAuth];
@@ -76,7 +86,7 @@ impl Company {
 }
 
 /// Restarts a cluster under the company's authority. Also gives a client's settings from before.
-async fn cluster_of_a_company(servers: u64) -> (Cluster, Company, ClientConfig) {
+pub async fn cluster_of_a_company(servers: u64) -> (Cluster, Company, ClientConfig) {
     move_to_a_company(Cluster::of(servers).await).await
 }
 
@@ -97,7 +107,7 @@ fn host_of(server: &ServerConfig) -> String {
     server.member().unwrap().address.rsplit_once(':').unwrap().0.to_owned()
 }
 
-async fn connect(config: &ClientConfig, tls: TlsFiles) -> Result<Client> {
+pub async fn connect(config: &ClientConfig, tls: TlsFiles) -> Result<Client> {
     Client::connect(&ClientConfig { tls: Some(tls), ..config.clone() }).await
 }
 
@@ -172,7 +182,7 @@ async fn another_identitys_certificate_in_a_clients_files_ends_none_of_its_forks
 }
 
 /// Gives a connection on which the server has spoken HTTP/2, unless it refuses the certificate.
-async fn greet(server: &str, tls: &Arc<rustls::ClientConfig>) -> Option<TlsStream<TcpStream>> {
+pub async fn greet(server: &str, tls: &Arc<rustls::ClientConfig>) -> Option<TlsStream<TcpStream>> {
     let tcp = TcpStream::connect(server).await.ok()?;
     let name = tcp.peer_addr().ok()?.ip().into();
     let mut socket = TlsConnector::from(tls.clone()).connect(name, tcp).await.ok()?;
@@ -181,7 +191,7 @@ async fn greet(server: &str, tls: &Arc<rustls::ClientConfig>) -> Option<TlsStrea
 }
 
 /// Answers the server's pings, so that only the certificate can end the connection.
-async fn stay_connected(server: &str, tls: TlsFiles) -> Option<tokio::task::JoinHandle<()>> {
+pub async fn stay_connected(server: &str, tls: TlsFiles) -> Option<tokio::task::JoinHandle<()>> {
     let tcp = TcpStream::connect(server).await.ok()?;
     let name = tcp.peer_addr().ok()?.ip().into();
     let tls = TlsConnector::from(Arc::new(tls.for_client().unwrap()));
@@ -193,7 +203,7 @@ async fn stay_connected(server: &str, tls: TlsFiles) -> Option<tokio::task::Join
 }
 
 /// However slow the machine, one of these lives is long enough for `start`.
-async fn with_a_short_life<T>(mut start: impl AsyncFnMut(Duration) -> Option<T>) -> T {
+pub async fn with_a_short_life<T>(mut start: impl AsyncFnMut(Duration) -> Option<T>) -> T {
     for life in [2, 4, 8, 16, 32, 64].map(Duration::from_secs) {
         if let Some(started) = start(life).await {
             return started;

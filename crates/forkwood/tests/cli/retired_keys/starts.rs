@@ -1,6 +1,6 @@
 //! Whom a server serves between its start and the moment when it has the revocations.
 
-use super::holder_admits;
+use super::{holder_admits, tip_as};
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_server::ServerConfig;
@@ -160,23 +160,48 @@ fn a_holder_that_starts_believes_no_revoked_key_that_calls_itself_the_leader() {
     end(&shell, "KILL", voter);
 
     let _servers = [shell.serve("c/forger"), shell.serve("c/node-3")];
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let reads = |config: &ClientConfig| {
-        runtime.block_on(async {
-            let config = ClientConfig { retry_ms: 0, ..config.clone() };
-            let Ok(client) = Client::connect(&config).await else { return false };
-            let leaf = vec![Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(1000) }];
-            client.read(BlockNumber(0), leaf).await[0].is_ok()
-        })
-    };
-    let is_doubted = || shell.read("c/node-3/log").contains("calls itself a voter");
-    eventually("the forger has called", || is_doubted() || reads(&stolen));
+    assert_is_doubted(&shell, 3, &stolen);
+    let (_voter, sound) = ([shell.serve("c/node-4")], use_only(&shell, 4));
+    eventually("the true voter is served", || reads_a_leaf(&sound));
+}
+
+fn reads_a_leaf(config: &ClientConfig) -> bool {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let config = ClientConfig { retry_ms: 0, ..config.clone() };
+        let Ok(client) = Client::connect(&config).await else { return false };
+        let leaf = vec![Read::Leaf { tree: TreeId::NOTES, index: LeafIndex(1000) }];
+        client.read(BlockNumber(0), leaf).await[0].is_ok()
+    })
+}
+
+fn assert_is_doubted(shell: &Shell, holder: u64, forger: &ClientConfig) {
+    let is_doubted =
+        || shell.read(&format!("c/node-{holder}/log")).contains("calls itself a voter");
+    eventually("the forger has called", || is_doubted() || reads_a_leaf(forger));
     for _ in 0..3 {
-        assert!(!reads(&stolen), "the holder serves a revoked key");
+        assert!(!reads_a_leaf(forger), "the holder serves a revoked key");
         std::thread::sleep(std::time::Duration::from_secs(1));
     }
-    let (_voter, sound) = ([shell.serve("c/node-4")], use_only(&shell, 4));
-    eventually("the true voter is served", || reads(&sound));
+}
+
+#[test]
+fn a_name_in_a_holders_config_is_revoked_everywhere() {
+    let shell = Shell::with_cluster("--voters 1 --holders 1 --copies 1");
+    let admits = |name: &str| {
+        shell.output(tip_as(&shell, "c", &format!("{name}/{name}")), b"").status.success()
+    };
+    for name in ["listed", "added", "spared"] {
+        shell.ok(&format!("issue client {name} --role reader --dir c --out {name}"));
+        assert!(admits(name));
+    }
+    let (file, config) = ("c/node-2/server.toml", shell.read("c/node-2/server.toml"));
+    kill(&shell, &[2]);
+    shell.write(file, format!("revoked = ['listed']\n{config}"));
+    let _holder = [shell.serve("c/node-2")];
+    eventually("the voter refuses the first", || !admits("listed"));
+    shell.write(file, format!("revoked = ['added']\n{config}"));
+    eventually("and the second", || !admits("added"));
+    assert!(admits("spared"));
 }
 
 #[test]

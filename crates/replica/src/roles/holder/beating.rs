@@ -3,7 +3,7 @@
 use super::{
     duties::have,
     node::HolderNode,
-    revocations::{learn_revocations, save_revocations},
+    revocations::{learn_revocations, pass_on_revocations, save_revocations},
     status::{self, Contents},
 };
 use crate::{
@@ -71,7 +71,8 @@ async fn beat(node: &Arc<HolderNode>, via: ServerId) -> Result<()> {
     let heartbeat = Heartbeat { fork_server: None, holder: report? };
     let question =
         to_leader(ToLeader::Heartbeat(node.config.id, Box::new(heartbeat), Some(figures), None));
-    obey(node, via, ask(node, via, question).await?).await
+    obey(node, via, ask(node, via, question).await?).await?;
+    pass_on_revocations(node, via).await
 }
 
 /// Takes in the reply to a heartbeat. Whatever else it needs, it asks of the server `via`.

@@ -47,7 +47,10 @@ impl Holding {
             let open = move || Holder::open(&config.extents_dir(), config.store.clone());
             match blocking(open).await? {
                 Err(error) if error.code == Code::Corrupt => tracing::warn!(%error, "joining anew"),
-                opened => node.install(opened?)?,
+                opened => {
+                    node.install(opened?)?;
+                    node.admission.start_from(node.stamp.lock().voters.clone(), &node.config);
+                }
             }
         }
         node.spawn(duties::run(node.clone()));

@@ -134,7 +134,6 @@ impl HolderNode {
         if let Some(stamp) = Stamp::of(&store)? {
             stamp.check_is_own(&self.config)?;
             *self.seen.lock() = stamp.obeyed;
-            self.admission.start_from(stamp.voters.clone(), &self.config);
             self.note_saved(stamp);
         }
         store.connect(Arc::new(ForkServers(Arc::downgrade(self))));

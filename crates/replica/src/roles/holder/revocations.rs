@@ -1,4 +1,4 @@
-//! How a holder, which follows no log, comes by the revocations and keeps them.
+//! How a holder, which follows no log, comes by the revocations, keeps them and passes on its own.
 
 use super::{beating::ask, node::HolderNode};
 use crate::{
@@ -35,6 +35,16 @@ pub async fn learn_revocations(node: Arc<HolderNode>, voter: ServerId) {
         }
         sleep(HEARTBEAT_PERIOD).await;
     }
+}
+
+/// A name in this holder's config must bind every server, and only a fork server can log it.
+pub async fn pass_on_revocations(node: &HolderNode, via: ServerId) -> Result<()> {
+    let known = node.config.revocations.borrow().revoked.clone();
+    let names = node.roster.unlogged(&known);
+    if names.is_empty() || node.config.tls.is_none() {
+        return Ok(());
+    }
+    ask(node, via, Request::Revoke(names)).await
 }
 
 pub async fn save_revocations(node: &HolderNode) -> Result<()> {

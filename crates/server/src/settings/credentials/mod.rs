@@ -6,17 +6,16 @@
 pub use forkwood_replica::{Revocations, Revoked};
 
 use crate::settings::authority::{cluster_uri, provenance, uris_of};
-use forkwood_proto::in_file;
+use forkwood_proto::{Authorities, in_file};
 use forkwood_replica::Credential;
 use forkwood_trees::{Code, Error, Result};
 use std::{
     fmt::{self, Display},
     path::Path,
     str::FromStr,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::SystemTime,
 };
-use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime, pem::PemObject};
-use tokio_rustls::rustls::server::danger::ClientCertVerifier;
+use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Access {
@@ -134,29 +133,10 @@ impl Identity {
         named().unwrap_or(Self { name: String::new(), roles: Vec::new(), ..Self::local() })
     }
 
-    /// The same for a whole chain. It expires with the first intermediate certificate that `verifier`
-    /// cannot do without. `None` if the chain is empty.
-    pub(crate) fn from_chain(
-        chain: &[CertificateDer],
-        verifier: &dyn ClientCertVerifier,
-    ) -> Option<Self> {
-        let (first, between) = chain.split_first()?;
-        let own = Self::from_certificate(first);
-        let end = |der: &CertificateDer| {
-            let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
-            Some(SystemTime::from(certificate.validity().not_after.to_datetime()))
-        };
-        let mut ends =
-            Vec::from_iter(between.iter().filter_map(end).filter(|it| Some(*it) < own.expires));
-        ends.sort_unstable();
-        let outlasted = ends.partition_point(|end| {
-            let after = SystemTime::now().max(*end + Duration::from_secs(1));
-            let after =
-                UnixTime::since_unix_epoch(after.duration_since(UNIX_EPOCH).unwrap_or_default());
-            verifier.verify_client_cert(first, between, after).is_ok()
-        });
-        let expires = ends.get(outlasted).copied().or(own.expires);
-        Some(Self { expires, provenance: provenance(first), ..own })
+    /// The same for a whole chain, with which it expires. `None` if the chain is empty.
+    pub(crate) fn from_chain(chain: &[CertificateDer], authorities: &Authorities) -> Option<Self> {
+        let (first, expires) = (chain.first()?, authorities.end_of_chain(chain));
+        Some(Self { expires, provenance: provenance(first), ..Self::from_certificate(first) })
     }
 
     /// What revocations are checked against.
