@@ -33,7 +33,7 @@ test('a removed voter that is restored as it was refuses only a client that know
   }
 });
 
-test('a new client that reaches a later voter does not believe an earlier one', async () => {
+test('a new client that reaches a later voter does not believe an earlier one, even if it is late', async () => {
   await using cluster = await LocalCluster.start('--voters', '1', '--followers', '1');
   const machine = join(cluster.dir, 'earlier');
   await cluster.down();
@@ -63,6 +63,16 @@ test('a new client that reaches a later voter does not believe an earlier one', 
         [2, 3],
       );
     }
+
+    await cluster.signal(3, 'SIGSTOP');
+    await using early = await cluster
+      .connect(atANewAddress)
+      .finally(() => cluster.signal(3, 'SIGCONT'));
+    await until(async () => early.servers.every(({ id }) => id !== 1));
+    assert.deepEqual(
+      early.servers.map(({ id }) => id),
+      [2, 3],
+    );
   } finally {
     restored.kill();
     await once(restored, 'exit');

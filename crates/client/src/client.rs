@@ -19,7 +19,7 @@ use forkwood_trees::{Answer, BlockNumber, Code, Genesis, Op, Parent, Read, Resul
 use futures::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use prost::Message;
-use seeds::{compare_seeds, seeds};
+use seeds::{compare_seeds, hear_late_seed, seeds};
 use std::{
     convert::Infallible,
     sync::{
@@ -87,7 +87,7 @@ impl Client {
         let seeds = seeds(&dialer);
         let described = describe(seeds.clone(), timeout, Freshness::Any).await?;
         dialer.cluster.get_or_init(|| wire::cluster_header(&described.cluster_id));
-        let described = compare_seeds(&dialer, &seeds, described).await?;
+        let (described, unheard) = compare_seeds(&dialer, &seeds, described).await?;
         let is_partial = described.offered_cores.len() < described.servers.len();
         let list_life = if is_partial { SHORT_LIST_LIFE } else { SERVER_LIST_LIFE };
         let cluster = Cluster {
@@ -112,7 +112,11 @@ impl Client {
             proposals: <_>::default(),
         };
         distance::find_local(cluster.list(described)).await;
-        Ok(Self::of(Arc::new(cluster)))
+        let cluster = Arc::new(cluster);
+        for seed in unheard {
+            tokio::spawn(hear_late_seed(Arc::downgrade(&cluster), seed));
+        }
+        Ok(Self::of(cluster))
     }
 
     pub(crate) fn of(cluster: Arc<Cluster>) -> Self {

@@ -28,6 +28,9 @@ export const SERVER_TIMEOUT_MS = 5000;
 const EVENTS_WAIT_MS = 2000;
 const MEASURED_SERVERS = 8;
 const WARM_PAUSE_MS = 10_000;
+/** Between two questions to a seed that has yet to answer. It doubles up to the longest. */
+const FIRST_PAUSE_MS = 250;
+const LONGEST_PAUSE_MS = 8000;
 /** A name that takes longer to look up counts from when it is known. */
 const LOOKUP_PATIENCE_MS = 250;
 
@@ -66,6 +69,8 @@ export class Cluster {
   #retired: Link[] = [];
   /** The ways to the configured addresses, while they are being asked. */
   readonly #seeds = new Set<Link>();
+  /** Those that have yet to answer. */
+  readonly #lateSeeds = new Set<string>();
 
   readonly archives: Archives;
 
@@ -179,7 +184,36 @@ export class Cluster {
         ? first
         : await Promise.any(seeds.map((seed) => askAny([seed]))).catch(() => first);
     if (isNameless) checkMeansOnly(described, heard);
+    for (const [address, answer] of heard) {
+      if (answer === undefined || answer instanceof Error) void this.#hearLateSeed(address, askAny);
+    }
     return described;
+  }
+
+  /**
+   * A seed that was slow or down may be the only one of the later voters, and the earlier ones will
+   * never name it. So it is asked until it answers, for as long as the client is open.
+   */
+  async #hearLateSeed(
+    address: string,
+    askAny: (links: Link[]) => Promise<proto.Description>,
+  ): Promise<void> {
+    if (this.#lateSeeds.has(address)) return;
+    this.#lateSeeds.add(address);
+    for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+      await sleep(pauseMs, undefined, { ref: false });
+      // Without a list, the connect has failed and nobody will close this.
+      if (this.#closed || this.#links.length === 0) break;
+      const before = this.#facts.membership;
+      const seed = new Link({ id: 0, address, voter: false }, this.settings, this.#facts);
+      this.#seeds.add(seed);
+      const described = await askAny([seed]).catch(() => undefined);
+      if (this.#seeds.delete(seed)) seed.close();
+      if (!described) continue;
+      if (!this.#closed && this.#facts.membership !== before) this.#takeList(described);
+      break;
+    }
+    this.#lateSeeds.delete(address);
   }
 
   async #hearSeed(
