@@ -55,23 +55,29 @@ describe('replies', { concurrency: 8 }, () => {
     await bed.compare(drive, { cluster: await bed.cluster('--voters', 1) });
   });
 
-  test('a block with empty public writes', async (context) => {
-    const drive = async ({ call }) => {
-      for (const [parent, slots] of [[0], [0, 500, 0, 600], [700, 0]].entries()) {
-        const block = await build(call, {
-          blockNumber: parent + 1,
-          blockHeaderHash: field(1000 + parent),
-          paddedNoteHashes: [],
-          paddedL1ToL2Messages: [],
-          paddedNullifiers: [],
-          publicDataWrites: slots.map((slot) => ({ slot: field(slot), value: field(slot) })),
-        });
-        await call('SyncBlock', block);
-        await call('GetTreeInfo', { treeId: 2, revision: at(parent + 1) });
-      }
-    };
-    await Bed.for(context).compare(drive);
-  });
+  for (const held of [0, 5]) {
+    test(`a block with empty public writes, and ${held} in slot 0`, async (context) => {
+      const first = held ? [{ slot: field(0), value: field(held) }] : [];
+      const drive = async ({ call }) => {
+        for (const [parent, slots] of [[0], [0, 500, 0, 600], [700, 0]].entries()) {
+          const block = await build(call, {
+            blockNumber: parent + 1,
+            blockHeaderHash: field(1000 + parent),
+            paddedNoteHashes: [],
+            paddedL1ToL2Messages: [],
+            paddedNullifiers: [],
+            publicDataWrites: [
+              ...first,
+              ...slots.map((slot) => ({ slot: field(slot), value: field(slot) })),
+            ],
+          });
+          await call('SyncBlock', block);
+          await call('GetTreeInfo', { treeId: 2, revision: at(parent + 1) });
+        }
+      };
+      await Bed.for(context).compare(drive);
+    });
+  }
 
   test('a genesis with prefilled slots and a timestamp', async (context) => {
     const slots = [1000, 2000].map((slot) => [slot, 7].map((n) => field(n).toString('hex')));

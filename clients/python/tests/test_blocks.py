@@ -135,6 +135,18 @@ def test_proposals_build_on_each_other(client):
     assert client.proposal(first.id).block == 1
 
 
+@pytest.mark.parametrize("kind", ["fork", "replayable_fork", "view"])
+def test_whatever_has_won_gives_its_block_only_to_a_commit_that_names_its_roots(client, kind):
+    fork = getattr(client, kind)()
+    fork.write({"notes": [1]})
+    other, block = fork.base.trees, fork.commit()
+    for _open_or_closed in range(2):
+        with pytest.raises(forkwood.InvalidArgumentError, match="made block 1"):
+            fork.commit(roots=other)
+        assert fork.commit(roots=block.trees) == block
+        fork.close()
+
+
 def test_sub_blocks_are_squashed_into_one_block(client):
     view = client.view()
     first, _, last = (execute(view).seal() for _ in range(3))

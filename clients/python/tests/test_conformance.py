@@ -15,6 +15,13 @@ CASES = sorted((REPOSITORY / "crates/forkwood/tests/cases").glob("*.jsonl*"))
 assert len(CASES) >= 14
 
 
+def unpadded(items):
+    """A script's empty items are always padding, so it leaves out those that a map would skip."""
+    if isinstance(items, dict):
+        return {tree: unpadded(of_tree) for tree, of_tree in items.items()}
+    return [item for item in items if item != [0, 0]] if isinstance(items, list) else items
+
+
 def with_ints(value, is_field=False):
     match value:
         case str() if re.fullmatch("0x[0-9a-fA-F]{1,64}", value):
@@ -53,9 +60,9 @@ class Script:
                 self.forks[name] = wait(self.open(line.get("block")))
                 return {"base": self.forks[name].base.number}
             case {"op": "write", "leaves": items}:
-                wait(self.fork(line).write(items))
+                wait(self.fork(line).write(unpadded(items)))
             case {"op": "insert", "witness": "sequential", "leaves": items}:
-                made = wait(self.fork(line).insert_sequential(tree, items))
+                made = wait(self.fork(line).insert_sequential(tree, unpadded(items)))
                 return {name: self.witnesses(tree, it) for name, it in made._asdict().items()}
             case {"op": "insert", "witness": "batch", "leaves": items, "subtree_height": height}:
                 made = wait(self.fork(line).insert_batch(tree, items, height, unchecked=True))

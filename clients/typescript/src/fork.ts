@@ -157,7 +157,7 @@ export class Fork extends View implements AsyncDisposable {
   insertSequential(tree: string, items: readonly Item[]): Promise<SequentialWitness> {
     const op = (): Op => ({
       $case: 'insert',
-      value: { items: this.#items(tree, items), unchecked: false },
+      value: { items: this.#items(tree, items) },
     });
     return this.#change(op, 'sequential', ({ lowLeaves, insertions }) => ({
       lowLeaves: lowLeaves.map(witness),
@@ -255,13 +255,36 @@ export class Fork extends View implements AsyncDisposable {
    * refused whose promise had not rejected when this was called. The fork stays usable.
    *
    * After `outcome_unknown` the fork is frozen, and calling this again gives the true outcome,
-   * even if the fork's server has died. Once it has succeeded it keeps giving that block.
+   * even if the fork's server has died. Once it has succeeded it keeps giving that block, unless
+   * that lacks `roots`.
    */
-  commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
-    return this.commitIf(undefined, metadata, roots);
+  async commit(metadata?: Uint8Array, roots?: ExpectedRoots): Promise<Header> {
+    const check = this.checkOf(roots);
+    return check(await this.commitIf(undefined, metadata, roots));
   }
 
-  /** @internal With a version, it is `stale_base` unless the chain still has that one. */
+  /**
+   * @internal Gives the verdict for a commit that names `roots`, once the fork has become a block.
+   * An earlier commit may have won that, and named others.
+   */
+  checkOf(roots?: ExpectedRoots): (block: Header) => Header {
+    const named = this.genesis.commitContent(undefined, roots).roots;
+    return (block) => {
+      for (const { tree, root, size } of named) {
+        const name = this.genesis.trees[tree]?.name as string;
+        const has = block.trees[name];
+        if (has?.root.equals(root) && (size ?? has.size) === has.size) continue;
+        const why = `whose "${name}" has another root or size`;
+        throw invalid(`an earlier commit has made block ${block.number}, ${why}`);
+      }
+      return block;
+    };
+  }
+
+  /**
+   * @internal With a version, it is `stale_base` unless the chain still has that one. The block may
+   * be that of an earlier commit, with other roots.
+   */
   async commitIf(
     ifVersion?: number,
     metadata?: Uint8Array,

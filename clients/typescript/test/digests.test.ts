@@ -113,20 +113,25 @@ test('a write that is refused after a miss fails the view', async () => {
   assert.deepEqual(await client.tip(), view.base);
 });
 
-test('a match does not hide an empty item that the genesis refuses', async () => {
-  const genesis = join(cluster.dir, 'own.toml');
-  const tree = 'name = "map"\nkind = "indexed_map"\nheight = 32\nprefill = 2';
-  await writeFile(genesis, `name = "own"\n[[trees]]\n${tree}\n`);
-  await using own = await LocalCluster.start('--voters', '1', '--genesis', genesis);
-  await using user = await own.connect();
-  const slot = (key: number, value: number): [Buffer, Buffer] => [field(key), field(value)];
-  const slots = Array.from({ length: 1000 }, (_, at) => slot(100 + at, 1 + at));
-  await using builder = await user.fork();
-  await builder.write({ map: slots });
-  await builder.publish();
-  await using view = await ExecutorView.open(user);
-  await view.load({});
-  await assert.rejects(view.trees.write('map', [...slots, slot(0, 0)]), {
-    code: 'invalid_argument',
+for (const pads of [false, true]) {
+  test(`a match does not hide an empty item that is refused, with aztec_padding ${pads}`, async () => {
+    const genesis = join(cluster.dir, 'own.toml');
+    const tree = 'name = "map"\nkind = "indexed_map"\nheight = 32\nprefill = 2';
+    await writeFile(genesis, `name = "own"\naztec_padding = ${pads}\n[[trees]]\n${tree}\n`);
+    await using own = await LocalCluster.start('--voters', '1', '--genesis', genesis);
+    await using user = await own.connect();
+    const slot = (key: number, value: number): [Buffer, Buffer] => [field(key), field(value)];
+    const slots = Array.from({ length: 1000 }, (_, at) => slot(100 + at, 1 + at));
+    await using first = await user.fork();
+    await first.write({ map: [slot(0, 5)] });
+    await first.commit();
+    await using builder = await user.fork();
+    await builder.write({ map: slots });
+    await builder.publish();
+    await using view = await ExecutorView.open(user);
+    await view.load({});
+    await assert.rejects(view.trees.write('map', [...slots, slot(0, 0)]), {
+      code: 'invalid_argument',
+    });
   });
-});
+}

@@ -4,7 +4,7 @@ import assert from 'node:assert/strict';
 import { copyFile, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
-import { Client, type Field, type Fork, field, loadConfig } from '../src/index.js';
+import { Client, ExecutorView, type Field, type Fork, field, loadConfig } from '../src/index.js';
 import { LocalCluster } from './support/cluster.js';
 
 const cluster = await LocalCluster.start('--voters', '1');
@@ -55,6 +55,23 @@ test('a commit is refused unless the fork has the roots that it names', async ()
   await assert.rejects(fork.commit(undefined, { notes: field(1) }), INVALID);
   const [roots] = await Promise.all([fork.roots(), fork.publish()]);
   assert.deepEqual((await fork.commit(undefined, roots)).trees, roots);
+});
+
+test('whatever has won gives its block only to a commit that names its roots', async () => {
+  const opens = [
+    () => client.fork(),
+    () => client.fork({ replayable: true }),
+    () => ExecutorView.open(client),
+  ];
+  for (const open of opens) {
+    await using fork = await open();
+    if (fork instanceof ExecutorView) fork.append('notes', field(1));
+    else await fork.write({ notes: [field(1)] });
+    const block = await fork.commit();
+    const refusal = { ...INVALID, message: new RegExp(`made block ${block.number}`) };
+    await assert.rejects(fork.commit(undefined, fork.base.trees), refusal);
+    assert.deepEqual(await fork.commit(undefined, block.trees), block);
+  }
 });
 
 test('a commit is refused if padding has changed a size that it names', async () => {

@@ -17,8 +17,12 @@ impl Writer<'_> {
     pub async fn apply(&mut self, change: Change) -> Result<Value> {
         match change {
             Change::Append(Tree::PublicData, items) => {
-                self.insert(Tree::PublicData, items, WitnessKind::Batch { subtree_height: 0 })
-                    .await?;
+                self.insert(
+                    Tree::PublicData,
+                    items,
+                    WitnessKind::UncheckedBatch { subtree_height: 0 },
+                )
+                .await?;
             }
             Change::Append(tree, items) => self.append(tree, items).await?,
             Change::BatchInsert { tree, items, subtree_height } => {
@@ -58,6 +62,7 @@ impl Writer<'_> {
         witness: WitnessKind,
     ) -> Result<Value> {
         let insert = Op::Insert { tree: self.backend.id(tree), items, witness };
+        let insert = self.backend.target.genesis().without_skipped_padding(insert);
         let result = match self.fork.run(insert).await? {
             Answer::Sequential(made) => map! {
                 "lowLeafWitnessData": replies::witnesses(tree, made.low_leaves),

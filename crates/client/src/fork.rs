@@ -266,13 +266,14 @@ impl Fork {
     }
 
     /// Like [`commit`](Self::commit), but refused as `invalid_argument` unless the fork has
-    /// `roots`.
+    /// `roots`. If an earlier commit has won, that refusal names its block.
     pub fn commit_expecting(
         &self,
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
-        self.commit_on(CommitTerms { metadata, roots, if_version: None })
+        let terms = CommitTerms { metadata, roots: roots.clone(), if_version: None };
+        with_roots(roots, self.commit_on(terms))
     }
 
     pub(crate) fn commit_on(
@@ -289,7 +290,8 @@ impl Fork {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
-        self.send_commit(CommitTerms { metadata, roots, if_version: None }, u64::MAX)
+        let terms = CommitTerms { metadata, roots: roots.clone(), if_version: None };
+        with_roots(roots, self.send_commit(terms, u64::MAX))
     }
 
     fn send_commit(
@@ -313,6 +315,14 @@ impl Fork {
         self.send(Job::Close { _done: reply });
         async { replied.await.unwrap_or_default() }
     }
+}
+
+/// A fork's verdict as its caller gets it. The layers below must still see that the fork has won.
+pub(crate) async fn with_roots(
+    roots: ExpectedRoots,
+    verdict: impl Future<Output = Result<Header>>,
+) -> Result<Header> {
+    roots.check_won(verdict.await?)
 }
 
 fn stopped() -> Error {

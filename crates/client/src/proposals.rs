@@ -159,7 +159,8 @@ impl Client {
         roots: ExpectedRoots,
         squash: bool,
     ) -> Result<Header> {
-        self.attempt_commit(attempt, false, CommitCall { id, metadata, roots, squash }).await
+        let call = CommitCall { id, metadata, roots: roots.clone(), squash };
+        crate::fork::with_roots(roots, self.attempt_commit(attempt, false, call)).await
     }
 
     async fn attempt_commit(

@@ -246,7 +246,7 @@ impl Writer {
     fn commit(&self, py: Python, metadata: &[u8], roots: Option<&Bound<PyAny>>) -> Returned {
         let roots = arguments::expected_roots(roots, &self.context.genesis)?;
         let _runtime = self.context.waiter.enter()?;
-        let metadata = metadata.to_vec();
+        let (metadata, named) = (metadata.to_vec(), roots.clone());
         let called = match &self.state {
             Writable::Fork(fork) => {
                 fork.committing(|it| Ok(it.commit_expecting(metadata, roots).boxed()))
@@ -260,7 +260,10 @@ impl Writer {
         };
         match called {
             Ok(block) => self.context.wait(py, block.map_err(raise)?),
-            Err(remains) => self.context.wait(py, remains.verdict(self.context.client.clone())),
+            Err(remains) => {
+                let verdict = remains.verdict(self.context.client.clone());
+                self.context.wait(py, async move { named.check_won(verdict.await?) })
+            }
         }
     }
 

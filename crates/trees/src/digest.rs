@@ -93,12 +93,16 @@ impl ForkHasher {
         }
     }
 
-    /// The match for `writes`, if they came next. `None` if one is refused whatever the fork holds.
+    /// The match for `writes`, if they came next. `None` if one may be refused for what no digest
+    /// shows.
     pub fn match_for<'a>(&self, writes: impl IntoIterator<Item = &'a Write>) -> Option<Op> {
         let mut trees = self.trees.clone();
         let is_refused = |(tree, items): &(TreeId, Vec<Item>)| {
-            let refuses_padding =
-                |tree: TreeId| !self.aztec_padding && self.kinds[tree.at()].is_indexed();
+            let refuses_padding = |tree: TreeId| match self.kinds[tree.at()] {
+                TreeKind::AppendOnly => false,
+                TreeKind::IndexedSet => !self.aztec_padding,
+                TreeKind::IndexedMap => true,
+            };
             tree.at() >= self.trees.len() || refuses_padding(*tree) && items.contains(&Item::EMPTY)
         };
         for write in writes {

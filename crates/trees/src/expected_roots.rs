@@ -1,6 +1,6 @@
 //! The roots that a commit's caller believes its fork to have.
 
-use crate::{Code, Field, Result, TreeId, TreeState};
+use crate::{Code, Error, Field, Header, Result, TreeId, TreeState};
 
 /// Roots for any of the trees. With none, a commit takes the fork as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -49,5 +49,13 @@ impl ExpectedRoots {
             return Err(Code::InvalidArgument.because(fault));
         }
         Ok(())
+    }
+
+    /// The verdict for a commit that names these roots, of a fork that has become `block`. An
+    /// earlier commit may have won it, and named others.
+    pub fn check_won(&self, block: Header) -> Result<Header> {
+        let Err(Error { code, message }) = self.check(&block.trees) else { return Ok(block) };
+        Err(code
+            .because(format!("an earlier commit has made block {}, and {message}", block.number)))
     }
 }

@@ -139,6 +139,12 @@ pub enum WitnessKind {
         /// The levels that [`BatchWitness::subtree_path`] leaves out.
         subtree_height: u8,
     },
+    /// A batch whose request does not say which of the two it is, and so is refused where their
+    /// answers differ. Clients up to 0.4.0 meant the second by that, and later ones the first.
+    UnmarkedBatch {
+        /// The levels that [`BatchWitness::subtree_path`] leaves out.
+        subtree_height: u8,
+    },
 }
 
 /// Names all that a fork has written to one tree, however the writes were cut.

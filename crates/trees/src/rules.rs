@@ -1,7 +1,10 @@
 //! The rules of writing to a tree, which the store and the verifier of witnesses both follow.
 
-use crate::{Code, Field, Genesis, Item, Leaf, LeafIndex, Result, TreeKind, TreeSpec, WitnessKind};
-use std::cmp::Reverse;
+use crate::{
+    Code, Field, Genesis, Item, Leaf, LeafIndex, Op, Result, TreeId, TreeKind, TreeSpec,
+    WitnessKind,
+};
+use std::{cmp::Reverse, sync::Arc};
 
 /// The most items in one insert. The answer to this many is already about 180 MB.
 pub const MAX_INSERT_ITEMS: usize = 1 << 16;
@@ -35,9 +38,63 @@ impl Genesis {
         tree.check_words(&[item])?;
         self.check_padding(tree, &[item])
     }
+
+    /// For a caller whose empty items are always padding, as Aztec's are. It leaves out those that a
+    /// map would skip, so that [`TreeSpec::check_slot_zero`] refuses none.
+    pub fn without_skipped_padding(&self, mut op: Op) -> Op {
+        let skips = |tree: TreeId, items: &[Item]| {
+            self.aztec_padding && self.tree(tree).is_ok_and(|it| it.may_clear_slot_zero(items))
+        };
+        match &mut op {
+            Op::Write(write) if write.trees.iter().any(|(tree, items)| skips(*tree, items)) => {
+                let lists = Arc::make_mut(write).trees.iter_mut();
+                for (_, items) in lists.filter(|(tree, items)| skips(*tree, items)) {
+                    items.retain(|item| !item.is_empty());
+                }
+            }
+            Op::Insert { tree, items, witness: WitnessKind::Sequential } if skips(*tree, items) => {
+                items.retain(|item| !item.is_empty());
+            }
+            _ => {}
+        }
+        op
+    }
+}
+
+impl WitnessKind {
+    /// Whether its caller has said that empty items are padding, whatever slot 0 holds.
+    pub fn pads_as_aztec(self) -> bool {
+        matches!(self, Self::UncheckedBatch { .. })
+    }
 }
 
 impl TreeSpec {
+    /// Whether it is a map, and one of `items` could mean to set slot 0 to 0.
+    #[inline]
+    pub fn may_clear_slot_zero(&self, items: &[Item]) -> bool {
+        self.kind == TreeKind::IndexedMap && items.iter().any(Item::is_empty)
+    }
+
+    /// No step can store the empty item. So a map takes it for padding only while that is also what
+    /// storing it would give: while slot 0, which has `held` before these items, is 0.
+    pub fn check_slot_zero<'a>(
+        &self,
+        mut held: Field,
+        items: impl IntoIterator<Item = &'a Item>,
+    ) -> Result<()> {
+        for item in items.into_iter().filter(|item| item.key.is_zero()) {
+            if item.value.is_zero() && !held.is_zero() {
+                return Err(Code::InvalidArgument.because(format!(
+                    "{}: slot 0 holds {held}, and cannot be set back to 0. If that item is padding, \
+                     leave it out, or mark its batch as `unchecked`",
+                    self.name
+                )));
+            }
+            held = item.value;
+        }
+        Ok(())
+    }
+
     /// Refuses an append-only tree.
     #[inline]
     pub fn check_indexed(&self) -> Result<()> {
@@ -72,6 +129,7 @@ impl TreeSpec {
             }
             WitnessKind::Batch { subtree_height }
             | WitnessKind::UncheckedBatch { subtree_height }
+            | WitnessKind::UnmarkedBatch { subtree_height }
                 if subtree_height > self.height =>
             {
                 format!("subtree_height is above {}'s {}", self.name, self.height)
@@ -82,7 +140,7 @@ impl TreeSpec {
 
     /// How many siblings, counted from the root, the subtree path has for so many `items` in a tree
     /// of this `size`. The insert has passed [`check_insert`](Self::check_insert).
-    pub fn subtree_path_len(&self, size: u64, items: usize, kind: WitnessKind) -> usize {
+    pub fn subtree_path_len(&self, size: u64, items: usize, kind: WitnessKind) -> Result<usize> {
         let fills =
             |positions: u128| u128::from(size) % positions == 0 && items as u128 <= positions;
         let left_out = match kind {
@@ -91,8 +149,21 @@ impl TreeSpec {
             WitnessKind::Batch { subtree_height: 0 } => 0,
             WitnessKind::Batch { subtree_height } if fills(1 << subtree_height) => subtree_height,
             WitnessKind::Batch { .. } | WitnessKind::Sequential => self.height,
+            WitnessKind::UnmarkedBatch { subtree_height } => {
+                let checked =
+                    self.subtree_path_len(size, items, WitnessKind::Batch { subtree_height });
+                if checked? != usize::from(self.height - subtree_height) {
+                    return Err(Code::InvalidArgument.because(format!(
+                        "{}: the batch does not fill an empty subtree of height {subtree_height}, \
+                         and does not say whether it wants a path all the same; upgrade the \
+                         client, or set `unchecked` to true or false",
+                        self.name
+                    )));
+                }
+                subtree_height
+            }
         };
-        (self.height - left_out).into()
+        Ok((self.height - left_out).into())
     }
 
     /// Refuses to fill so many more `positions` of a tree of this `size`, if it has no room.

@@ -47,13 +47,13 @@ fn only_a_file_with_a_built_in_name_pads_unasked() {
 
 #[test]
 fn no_match_stands_for_padding_that_a_server_would_refuse() {
-    for (aztec_padding, tree) in [(true, 2), (false, 0), (false, 1), (false, 2)] {
+    for (aztec_padding, tree) in [(true, 1), (true, 2), (false, 0), (false, 1), (false, 2)] {
         let genesis = Genesis { aztec_padding, ..Genesis::default() };
         let base = vec![forkwood_trees::TreeState { root: Field::ZERO, size: 128 }; 5];
         let write =
             forkwood_trees::Write::default().with(forkwood_trees::TreeId(tree), [Item::EMPTY]);
         let matched = forkwood_trees::ForkHasher::new(&genesis, &base).match_for([&write]);
-        assert_eq!(matched.is_some(), aztec_padding || tree == 0);
+        assert_eq!(matched.is_some(), tree == 0 || aztec_padding && tree == 1);
     }
 }
 

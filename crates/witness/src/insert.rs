@@ -10,6 +10,9 @@ impl Tree {
     /// After an error the tree is part of the way.
     pub fn insert(&mut self, items: &[Item], kind: WitnessKind) -> Result<Answer> {
         self.spec.check_insert(items, kind)?;
+        if !kind.pads_as_aztec() {
+            self.check_slot_zero(items)?;
+        }
         if kind != WitnessKind::Sequential {
             return self.insert_batch(items, kind).map(Answer::Batch);
         }
@@ -33,7 +36,7 @@ impl Tree {
             let message = format!("{} has no room for the batch", self.spec.name);
             return Err(Code::TreeFull.because(message));
         }
-        let subtree_path_len = self.spec.subtree_path_len(self.size, items.len(), kind);
+        let subtree_path_len = self.spec.subtree_path_len(self.size, items.len(), kind)?;
         let order = batch_order(items)?;
         let (mut low_leaves, mut new) = (Vec::new(), vec![None; items.len()]);
         // Keys descend, so no new leaf is ever a low leaf.

@@ -139,11 +139,21 @@ impl Tree {
 
     /// Applies a list of a write, in which a map skips empty items and other trees pad.
     pub fn write(&mut self, items: &[Item]) -> Result<()> {
-        self.spec.check_items(items)?;
+        self.spec.check_items(items).and_then(|()| self.check_slot_zero(items))?;
         items.iter().try_for_each(|item| match item.is_empty() {
             true => self.pad((self.spec.kind != TreeKind::IndexedMap).into()),
             false => self.take(*item, |_, _| ()),
         })
+    }
+
+    /// A witness lacks slot 0 only if the block has not changed it, nor its builder's view been
+    /// refused for it. Such a block may well be padded.
+    pub fn check_slot_zero(&self, items: &[Item]) -> Result<()> {
+        if !self.spec.may_clear_slot_zero(items) {
+            return Ok(());
+        }
+        let slot = self.leaves.first().filter(|(index, _)| *index == 0);
+        self.spec.check_slot_zero(slot.map_or(Field::ZERO, |(_, leaf)| leaf.value), items)
     }
 
     pub fn overwrite(&mut self, place: usize, leaf: Leaf) {

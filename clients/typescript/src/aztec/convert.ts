@@ -64,6 +64,11 @@ export function toItem(treeId: MerkleTreeId, leaf: Fr | Buffer): Item {
     : bytes;
 }
 
+/** A map skips its empty items, but refuses them while slot 0 is not 0. Aztec's are always padding. */
+export function isNoPadding(item: Item): boolean {
+  return Buffer.isBuffer(item) || !item.every((word) => word.equals(Buffer.alloc(FIELD_BYTES)));
+}
+
 export function toKey(treeId: MerkleTreeId, leaf: Fr | Buffer): Field {
   const item = toItem(treeId, leaf);
   return Buffer.isBuffer(item) ? item : item[0];

@@ -126,7 +126,7 @@ export class AztecFork extends Reader implements MerkleTreeWriteOperations {
     treeId: ID,
     leaves: Buffer[],
   ): Promise<SequentialInsertionResult<Height>> {
-    const items = leaves.map((leaf) => convert.toItem(treeId, leaf));
+    const items = leaves.map((leaf) => convert.toItem(treeId, leaf)).filter(convert.isNoPadding);
     const made = await this.once((fork) => fork.insertSequential(TREES[treeId], items));
     return {
       lowLeavesWitnessData: convert.toWitnessData(treeId, made.lowLeaves),

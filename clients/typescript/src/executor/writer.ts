@@ -249,12 +249,14 @@ export class Writer {
     if (!this.#mayHaveWon) this.checkSound();
     this.#commits += 1;
     this.branch?.wake();
+    let check: (block: Header) => Header;
+    let block: Header;
     try {
       this.#sendStandingReads();
       this.flush();
-      const block = await this.fork.commitIf(ifVersion, metadata, roots);
+      check = this.fork.checkOf(roots);
+      block = await this.fork.commitIf(ifVersion, metadata, roots);
       clearTimeout(this.#nextRenewal);
-      return block;
     } catch (error) {
       this.#commits -= 1;
       if (this.fork.inDoubt) throw error;
@@ -263,6 +265,7 @@ export class Writer {
       this.#failIfLost(error);
       throw error;
     }
+    return check(block);
   }
 
   async close(): Promise<void> {

@@ -81,9 +81,11 @@ export class ForkHasher {
   }
 }
 
+/** Whether it has an empty item that may be refused. In a map, that depends on slot 0. */
 export function hasRefusedPadding(trees: readonly Tree[], op: Op): boolean {
+  const mayRefuse = (tree?: Tree) => tree?.refusesPadding || tree?.kind === 'indexed_map';
   const isRefused = (items: proto.Items) =>
-    trees[items.tree]?.refusesPadding && stepsOf(items, false).length < 2 * items.keys.length;
+    mayRefuse(trees[items.tree]) && stepsOf(items, false).length < 2 * items.keys.length;
   return op?.$case === 'write' && op.value.trees.some(isRefused);
 }
 

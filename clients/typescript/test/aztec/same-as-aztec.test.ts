@@ -264,6 +264,16 @@ test('batches of public data, and sequences of nullifiers', async () => {
   ]);
 });
 
+test('padding while slot 0 holds a value', () =>
+  sameOnFork(async (fork) => {
+    const [five, empty] = [new PublicDataTreeLeaf(Fr.ZERO, new Fr(5)), PublicDataTreeLeaf.empty()];
+    return [
+      await fork.sequentialInsert(PUBLIC_DATA_TREE, [five.toBuffer(), empty.toBuffer()]),
+      await fork.batchInsert(PUBLIC_DATA_TREE, [empty.toBuffer()], 0),
+      await fork.getStateReference(),
+    ];
+  }));
+
 test('nested checkpoints', () =>
   sameOnFork(async (fork) => {
     const own = new BlockMaker('checkpoints');

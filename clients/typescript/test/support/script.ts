@@ -36,6 +36,14 @@ export interface Line {
 
 const invalid = (why: string) => new ForkwoodError('invalid_argument', why);
 const toField = (text: unknown): Field => field(typeof text === 'string' ? text : Number.NaN);
+/** A script's empty items are always padding, so it leaves out those that a map would skip. */
+const isNoPadding = (item: Item) =>
+  !(
+    Array.isArray(item) &&
+    item.length === 2 &&
+    item.every((word) => word?.equals?.(Buffer.alloc(32)))
+  );
+
 const toItem = (item: JsonItem) =>
   (Array.isArray(item) ? item.map(toField) : toField(item)) as Item;
 const fromItem = (item: Item) => (Buffer.isBuffer(item) ? toHex(item) : item.map(toHex));
@@ -77,7 +85,9 @@ export class Script {
       case 'write':
         if (!line.leaves || Array.isArray(line.leaves)) throw invalid('`leaves` is not an object');
         await this.#fork(line).write(
-          mapValues<JsonItem[], Item[]>(line.leaves, (items) => items.map(toItem)),
+          mapValues<JsonItem[], Item[]>(line.leaves, (items) =>
+            items.map(toItem).filter(isNoPadding),
+          ),
         );
         return {};
       case 'insert':
@@ -136,7 +146,7 @@ export class Script {
         path: path.map(toHex),
       }));
     if (line.witness === 'sequential') {
-      const made = await this.#fork(line).insertSequential(tree, items);
+      const made = await this.#fork(line).insertSequential(tree, items.filter(isNoPadding));
       return { low_leaves: witnesses(made.lowLeaves), insertions: witnesses(made.insertions) };
     }
     if (line.witness !== 'batch') throw invalid(`there is no witness "${line.witness}"`);

@@ -42,7 +42,7 @@ impl Chain {
         for (tree, items) in &mut block.items {
             write.trees.push((self.backend.id(*tree), std::mem::take(items)));
         }
-        let write = Op::from(write);
+        let write = self.backend.target.genesis().without_skipped_padding(write.into());
         // An attempt whose outcome is unknown may be repeated, since the next one finds its block.
         let Found { header, commits, was_canonical } =
             retrying(|| self.find_or_commit(&base, &block, &write)).await?;

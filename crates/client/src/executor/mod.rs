@@ -326,7 +326,8 @@ impl ExecutorView {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send + use<> {
-        self.commit_on(CommitTerms { metadata, roots, if_version: None })
+        let terms = CommitTerms { metadata, roots: roots.clone(), if_version: None };
+        crate::fork::with_roots(roots, self.commit_on(terms))
     }
 
     /// Like [`commit`](Self::commit), but refused as `stale_base` unless the chain still has the

@@ -212,7 +212,9 @@ impl ExecutorView {
 
     fn note_keys_of(&self, write: &Write) {
         for (tree, items) in &write.trees {
-            let filled = items.iter().filter(|item| !item.is_empty());
+            // In a map, slot 0 decides whether an empty item is refused.
+            let is_map = self.0.base.kind(*tree) == Ok(TreeKind::IndexedMap);
+            let filled = items.iter().filter(|item| is_map || !item.is_empty());
             self.note_needed(*tree, filled.map(|item| item.key));
         }
     }
@@ -249,7 +251,7 @@ impl ExecutorView {
         let genesis = self.0.base.genesis();
         genesis.tree(tree).is_ok_and(|spec| match spec.kind {
             _ if genesis.check_padding(spec, items).and(spec.check_words(items)).is_err() => false,
-            TreeKind::IndexedMap => true,
+            TreeKind::IndexedMap => !spec.may_clear_slot_zero(items),
             TreeKind::IndexedSet => items.iter().all(Item::is_empty),
             TreeKind::AppendOnly => items.iter().all(|item| item.value.is_zero()),
         })

@@ -4,7 +4,7 @@
 
 use super::ReplayableFork;
 use crate::withheld::Withheld;
-use forkwood_trees::{Answer, ForkHasher, Op, Result, Write};
+use forkwood_trees::{Answer, Field, ForkHasher, Item, Op, Result, TreeId, Write};
 use std::ops::Range;
 
 /// Fewer items are sent sooner than a match that misses is answered.
@@ -83,10 +83,11 @@ impl ReplayableFork {
     /// The answers to the first `count` ops, which are writes, and to the reads behind them. After
     /// a miss it gives `None`, and the fork is unchanged.
     async fn try_match(&mut self, ops: &[Op], count: usize) -> Option<Vec<Result<Answer>>> {
+        let unpadded = self.without_padding(&ops[..count]).await?;
         let (matching, batches) = (self.matching.as_mut()?, &self.record.changes);
         batches[matching.noted_batches..].iter().flatten().for_each(|op| matching.hasher.note(op));
         matching.noted_batches = batches.len();
-        let writes = Vec::from_iter(ops[..count].iter().filter_map(Op::as_write));
+        let writes = Vec::from_iter(unpadded.iter().filter_map(Op::as_write));
         let mut request = vec![matching.hasher.match_for(writes.iter().copied())?];
         request.extend(ops[count..].iter().take_while(|op| matches!(op, Op::Read(_))).cloned());
 
@@ -100,5 +101,23 @@ impl ReplayableFork {
         }
         answers.splice(..1, vec![answers[0].clone(); count]);
         Some(answers)
+    }
+
+    /// No digest shows a map's empty items, which it takes only while slot 0 is 0. So the fork is
+    /// asked first. `None` if one of them may be refused.
+    async fn without_padding(&mut self, writes: &[Op]) -> Option<Vec<Op>> {
+        let (client, mut trial) = (self.client.clone(), Write::default());
+        for (spec, tree) in client.genesis().trees.iter().zip((0..).map(TreeId)) {
+            let lists = writes.iter().filter_map(Op::as_write).flat_map(|write| &write.trees);
+            let lists = lists.filter(|(its, _)| *its == tree).map(|(_, items)| items);
+            if lists.clone().any(|items| spec.may_clear_slot_zero(items)) {
+                spec.check_slot_zero(Field::ZERO, lists.flatten()).ok()?;
+                trial = trial.with(tree, [Item::EMPTY]);
+            }
+        }
+        if !trial.trees.is_empty() {
+            self.exchange(&[trial.into()], None).await.pop()?.ok()?;
+        }
+        Some(writes.iter().map(|op| client.genesis().without_skipped_padding(op.clone())).collect())
     }
 }

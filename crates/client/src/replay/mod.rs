@@ -279,7 +279,8 @@ impl ReplayableFork {
         metadata: Vec<u8>,
         roots: ExpectedRoots,
     ) -> impl Future<Output = Result<Header>> + Send {
-        self.commit_on(CommitTerms { metadata, roots, if_version: None })
+        let terms = CommitTerms { metadata, roots: roots.clone(), if_version: None };
+        crate::fork::with_roots(roots, self.commit_on(terms))
     }
 
     pub(crate) fn commit_on(

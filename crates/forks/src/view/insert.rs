@@ -25,15 +25,16 @@ impl View {
     ) -> Result<Answer> {
         self.spec(tree)?.check_insert(items, kind)?;
         self.block.forest.genesis.check_padding(self.spec(tree)?, items)?;
+        if !kind.pads_as_aztec() && self.spec(tree)?.may_clear_slot_zero(items) {
+            self.check_slot_zero(tree, items).await?;
+        }
         let size = self.cursors[tree.at()].size;
-        let subtree_path_len = self.spec(tree)?.subtree_path_len(size, items.len(), kind);
+        let subtree_path_len = self.spec(tree)?.subtree_path_len(size, items.len(), kind)?;
         let answer = match kind {
             WitnessKind::Sequential => {
                 self.insert_in_turn(tree, items, deferred).await.map(Answer::Sequential)
             }
-            WitnessKind::Batch { .. } | WitnessKind::UncheckedBatch { .. } => {
-                self.insert_batch(tree, items, deferred).await.map(Answer::Batch)
-            }
+            _ => self.insert_batch(tree, items, deferred).await.map(Answer::Batch),
         };
         let answer = self.block.if_still_valid(answer)?;
         deferred.leave_open(OpenAnswer { place, tree, subtree_path_len });

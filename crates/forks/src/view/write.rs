@@ -143,7 +143,13 @@ impl View {
                 spec.check_items(items)?;
                 self.block.forest.genesis.check_padding(spec, items)?;
                 // A map follows the sequential rule, and the other trees keep their padding.
-                skips |= spec.kind == TreeKind::IndexedMap && items.contains(&Item::EMPTY);
+                skips |= spec.may_clear_slot_zero(items);
+            }
+            if skips {
+                let so_far = write.trees[..=list].iter().filter(|(its, _)| its == tree);
+                let of_slot_zero =
+                    so_far.flat_map(|(_, items)| items).filter(|it| it.key.is_zero());
+                self.check_slot_zero(*tree, &Vec::from_iter(of_slot_zero.copied())).await?;
             }
             let steps = &mut steps[tree.at()];
             if steps.len() == 0 && !skips {
@@ -153,6 +159,12 @@ impl View {
             }
         }
         self.take_steps(steps).await
+    }
+
+    /// See [`TreeSpec::check_slot_zero`].
+    pub(super) async fn check_slot_zero(&self, tree: TreeId, items: &[Item]) -> Result<()> {
+        let slot = self.block.if_still_valid(self.tree(tree).low_leaves(&[Field::ZERO]).await)?;
+        self.spec(tree)?.check_slot_zero(slot[0].1.value, items)
     }
 
     /// The keys of `writes` whose low leaves are worth fetching before they run.
@@ -169,7 +181,9 @@ impl View {
                 && *verdicts[tree.at()].get_or_insert_with(will_look_up)
         });
         lists.flat_map(|(tree, items)| {
-            items.iter().filter(|item| !item.is_empty()).map(|item| (*tree, item.key))
+            let needs_slot_zero = self.spec(*tree).is_ok_and(|it| it.may_clear_slot_zero(items));
+            let keys = items.iter().filter(|item| !item.is_empty()).map(|item| item.key);
+            keys.chain(needs_slot_zero.then_some(Field::ZERO)).map(|key| (*tree, key))
         })
     }
 

@@ -77,6 +77,7 @@ impl Request {
             return Ok(Self::Control(control));
         }
         if let Some(op) = fields.change(name, genesis)? {
+            let op = genesis.without_skipped_padding(op);
             return Ok(Self::OnFork { fork: fields.get("fork")?, op });
         }
         let read = fields.read(name, genesis)?;

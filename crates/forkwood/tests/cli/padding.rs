@@ -2,7 +2,7 @@
 
 use crate::support::{CLUSTER, Shell};
 use forkwood_client::{Client, ClientConfig, ExecutorView};
-use forkwood_trees::{Code, Field, Item, Op, TreeId, WitnessKind, Write};
+use forkwood_trees::{Answer, Code, Field, Item, Op, Result, TreeId, WitnessKind, Write};
 use serde_json::{Value, json};
 
 const SET: TreeId = TreeId(0);
@@ -81,9 +81,48 @@ async fn a_view_and_a_verifying_view_refuse_alike() {
             let write = Write::default().with(MAP, [Item::EMPTY]);
             for op in [write.into(), Op::Insert { tree: MAP, items, witness }] {
                 let answer = view.submit(vec![op]).await.remove(0);
-                assert_eq!(answer.err().map(|it| it.code), list_refusal);
+                assert_eq!(answer.err().map(|it| it.code), Some(Code::InvalidArgument));
             }
             assert_eq!(view.get(MAP, zero).await, Ok(Some(five)));
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_map_takes_the_empty_item_only_while_slot_zero_is_zero_or_its_caller_pads() {
+    let shell = shell_with_geneses();
+    shell.ok("cluster up --dir c --voters 1 --genesis padded.toml");
+    let config = ClientConfig::load(shell.path("c/client.toml")).unwrap();
+    let client = Client::connect(&config).await.unwrap();
+    let five = Item { key: Field::ZERO, value: Field::from(5) };
+    let write = |items: &[Item]| Op::from(Write::default().with(MAP, items.to_vec()));
+    let insert = |witness| Op::Insert { tree: MAP, items: vec![Item::EMPTY], witness };
+    let padded = [
+        write(&[Item::EMPTY]),
+        insert(WitnessKind::Sequential),
+        insert(WitnessKind::Batch { subtree_height: 0 }),
+    ];
+    let taken = |answers: Vec<Result<Answer>>| {
+        Vec::from_iter(answers.into_iter().map(|it| it.map_err(|error| error.code).err()))
+    };
+    let refused = Some(Code::InvalidArgument);
+
+    let fork = client.fork(None).await.unwrap();
+    assert_eq!(taken(fork.submit(padded.to_vec()).await), [None; 3]);
+    let in_two_lists = Write::default().with(MAP, [five]).with(MAP, [Item::EMPTY]);
+    let ops = vec![write(&[five, Item::EMPTY]), in_two_lists.into(), write(&[Item::EMPTY, five])];
+    assert_eq!(taken(fork.submit(ops).await), [refused, refused, None]);
+    assert_eq!(taken(fork.submit(padded.to_vec()).await), [refused; 3]);
+    fork.commit(vec![]).await.unwrap();
+
+    // Enough slots for a match, which would not show the item.
+    let slots = (100..1100).map(|key| Item { key: Field::from(key), value: Field::from(key) });
+    let slots = Vec::from_iter(slots);
+    let builder = client.fork(None).await.unwrap();
+    assert_eq!(taken(builder.submit(vec![write(&slots), Op::Publish]).await), [None; 2]);
+    let with_padding = Write::default().with(MAP, [slots, vec![Item::EMPTY]].concat());
+    let fork = ExecutorView::open(&client, None).await.unwrap();
+    fork.load(&<_>::default()).await;
+    let ops = vec![with_padding.into(), insert(WitnessKind::UncheckedBatch { subtree_height: 0 })];
+    assert_eq!(taken(fork.submit(ops).await), [refused, None]);
 }

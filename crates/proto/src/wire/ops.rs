@@ -47,6 +47,9 @@ pub fn decode_op(message: &[u8]) -> Result<WireOp<'_>> {
             let (tree, items) = decode_items(items.bytes()?)?;
             let subtree_height = small(height, "subtree_height")?;
             let witness = match (height.is_present(), unchecked.uint()? != 0) {
+                (true, false) if !unchecked.is_present() => {
+                    WitnessKind::UnmarkedBatch { subtree_height }
+                }
                 (true, false) => WitnessKind::Batch { subtree_height },
                 (true, true) => WitnessKind::UncheckedBatch { subtree_height },
                 (false, false) => WitnessKind::Sequential,
@@ -180,10 +183,11 @@ pub(super) fn encode_op(w: &mut Writer, op: &Op, by_digest: bool) {
             w.nested(1, |w| encode_items(w, *tree, items));
             match *witness {
                 WitnessKind::Sequential => {}
-                WitnessKind::Batch { subtree_height } => w.uint(2, subtree_height.into()),
-                WitnessKind::UncheckedBatch { subtree_height } => {
+                WitnessKind::UnmarkedBatch { subtree_height } => w.uint(2, subtree_height.into()),
+                WitnessKind::Batch { subtree_height }
+                | WitnessKind::UncheckedBatch { subtree_height } => {
                     w.uint(2, subtree_height.into());
-                    w.uint(3, 1);
+                    w.uint(3, matches!(witness, WitnessKind::UncheckedBatch { .. }).into());
                 }
             }
         }),

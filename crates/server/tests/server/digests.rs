@@ -163,7 +163,7 @@ fn execute(view: &ExecutorView, transactions: Range<u64>) {
         view.append(TreeId::NOTES, Field::ZERO).unwrap();
         view.put(TreeId::PUBLIC_DATA, Field::from(200 + number % 300), key).unwrap();
     }
-    // The view takes this at once, and `put` would refuse it.
+    // Padding, which no digest shows, and which `put` would refuse.
     drop(view.submit(vec![Write::default().with(TreeId::PUBLIC_DATA, [Item::EMPTY]).into()]));
 }
 

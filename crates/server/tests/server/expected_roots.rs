@@ -1,6 +1,7 @@
 //! A commit may name the roots that it means, and publishing changes none of them.
 
 use crate::support::*;
+use forkwood_client::{ExecutorView, ReplayableFork};
 use forkwood_trees::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -41,4 +42,28 @@ async fn a_commit_is_refused_if_padding_has_changed_a_size_that_it_names() {
 
     expected.0.iter_mut().for_each(|tree| tree.size = None);
     fork.commit_expecting(vec![], expected).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whatever_has_won_gives_its_block_only_to_a_commit_that_names_its_roots() {
+    async fn repeat(mut commit: impl AsyncFnMut(ExpectedRoots) -> Result<Header>, other: &Header) {
+        let block = commit(ExpectedRoots::default()).await.unwrap();
+        let refusal = commit(ExpectedRoots::of(&other.trees)).await.unwrap_err();
+        assert_eq!(refusal.code, Code::InvalidArgument);
+        assert!(refusal.message.contains(&format!("made block {}", block.number)), "{refusal}");
+        assert_eq!(commit(ExpectedRoots::of(&block.trees)).await, Ok(block));
+    }
+    let cluster = Cluster::of(1).await;
+    let client = cluster.admin().await;
+    let first = client.tip().await.unwrap();
+
+    let fork = client.fork(None).await.unwrap();
+    fork.write(notes(1..9)).await.unwrap();
+    repeat(async |roots| fork.commit_expecting(vec![], roots).await, &first).await;
+    repeat(async |roots| fork.commit_despite_refusals(vec![], roots).await, &first).await;
+    let mut fork = ReplayableFork::open(&client, None).await.unwrap();
+    repeat(async |roots| fork.commit_expecting(vec![], roots).await, &first).await;
+    let view = ExecutorView::open(&client, None).await.unwrap();
+    repeat(async |roots| view.commit_expecting(vec![], roots).await, &first).await;
+    assert_eq!(client.tip().await.unwrap().number, BlockNumber(3));
 }

@@ -157,3 +157,29 @@ async fn a_caller_that_names_later_voters_is_refused_alone() {
     assert!(stub.status(having_seen("7")).await.unwrap().into_inner().ready);
     assert_eq!(stub.tip(having_seen("0")).await.unwrap().into_inner().number, 0);
 }
+
+/// Clients up to 0.4.0 mean Aztec's path by that, and those of 0.5.0 an empty one.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_is_not_aligned_must_say_whether_it_is_unchecked() {
+    let cluster = Cluster::of(1).await;
+    let (mut fork, _) = RawFork::open(&cluster.channel("a", Access::Reader).await).await;
+    let (tree, mut key) = (TreeId::NULLIFIERS, 0);
+    let height = usize::from(cluster.admin().await.genesis().trees[tree.at()].height);
+    let inserts = [(1, None), (1, None), (1, Some(false)), (1, Some(true)), (0, None)];
+    let inserts = inserts.map(|(subtree_height, unchecked)| {
+        key += 1;
+        // The first leaves the size odd. So does each other, with its padding.
+        let keys = [vec![key; 32], vec![0; if key == 1 { 0 } else { 32 }]].concat();
+        let items = Some(proto::Items { tree: tree.0.into(), keys, ..Default::default() });
+        let subtree_height = Some(subtree_height);
+        proto::op::Op::Insert(proto::Insert { items, subtree_height, unchecked })
+    });
+    fork.send(1, inserts);
+    let siblings = |answer: proto::Answer| match answer.answer.unwrap() {
+        Raw::Batch(made) => Some(made.subtree_path.len() / 32),
+        Raw::Error(error) if error.message.contains("`unchecked`") => None,
+        other => panic!("{other:?}"),
+    };
+    let siblings = Vec::from_iter(fork.next().await.unwrap().answers.into_iter().map(siblings));
+    assert_eq!(siblings, [Some(height - 1), None, Some(0), Some(height - 1), Some(height)]);
+}

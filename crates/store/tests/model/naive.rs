@@ -295,12 +295,23 @@ impl State {
                 faults.push(Code::InvalidArgument);
                 continue;
             };
+            let is_marked = matches!(witness, Some(WitnessKind::UncheckedBatch { .. }));
+            if tree.spec.kind == TreeKind::IndexedMap && !is_marked {
+                let of_slot_0 = items.iter().filter(|item| item.key == Field::ZERO);
+                let values = Vec::from_iter(
+                    [tree.leaves[0].value].into_iter().chain(of_slot_0.map(|it| it.value)),
+                );
+                if values.windows(2).any(|pair| pair[0] != Field::ZERO && pair[1] == Field::ZERO) {
+                    faults.push(Code::InvalidArgument);
+                }
+            }
             match witness {
                 None => tree.write(items, &mut faults),
                 Some(WitnessKind::Sequential) => answer = tree.sequential(items, &mut faults),
                 Some(WitnessKind::UncheckedBatch { subtree_height }) => {
                     answer = Answer::Batch(tree.batch(items, subtree_height, &mut faults));
                 }
+                Some(WitnessKind::UnmarkedBatch { .. }) => unreachable!("only the wire gives one"),
                 Some(WitnessKind::Batch { subtree_height }) => {
                     let (first, room) = (tree.leaves.len(), 1 << subtree_height);
                     let mut made = tree.batch(items, subtree_height, &mut faults);

@@ -90,7 +90,9 @@ impl View {
                 let tree = trees.get_mut(tree.at()).ok_or(Code::InvalidArgument)?;
                 match *witness {
                     WitnessKind::Sequential => Answer::Sequential(tree.insert_sequential(items)?),
-                    WitnessKind::UncheckedBatch { .. } => unreachable!("no traffic has one"),
+                    WitnessKind::UncheckedBatch { .. } | WitnessKind::UnmarkedBatch { .. } => {
+                        unreachable!("no traffic has one")
+                    }
                     WitnessKind::Batch { subtree_height } => {
                         Answer::Batch(tree.insert_batch(items, subtree_height)?)
                     }
