@@ -38,9 +38,18 @@ So there are fewer checks, and more lines: the crates' `src/` grew by about 330,
 ## What it costs
 
 - **Availability.** An archive whose only span or whole history is lost no longer starts by itself, even beside a sound twin. To end an archive always takes `adopt --no-history`, where deleting the history used to do. A copy that followed links takes one `mv`.
-- **Reads of a stopped server.** `export` and `run` no longer finish what a crash has left, so they build no missing key index. By reading, a look-up that needs one is refused until the server has run.
+- **Reads of a stopped server.** `export` and `run` no longer finish what a crash has left, so they build no missing key index. By reading, a look-up that needs one is refused until the server has run. After 16 kills of a follower and an archive under load, every export succeeded, and every look-up of a key gave the cluster's answer.
 - **Format.** The first opening for writing bars a directory to f2ffe7c2.
 - **Speed.** None on any request. Reading a superblock takes one more `stat`.
+
+## Leads of the same kind
+
+| Lead | Verdict |
+|---|---|
+| A copy of a data directory passes for its original | [Shown and fixed](bugs/clone-deletes-its-originals-layers.md) |
+| An archive that is put back from a snapshot of both disks calls its last second pruned | [Fixed before](bugs/snapshot-vouches-for-a-gap.md), and its test passes |
+| Founders whose `first-holders.toml` does not name a restored archive call its blocks pruned | Closed by reading. Such an archive is no member until it starts, like any that is added later, and each founder's `restore` names the blocks that it leaves out. To doubt them would make them `unavailable` for good in every cluster that is restored without an archive on purpose |
+| A founder that a `restore` of 0.2.0 gave a history is not missed after the upgrade | Closed by reading, and not tried. That release gave every founder the history, and each that starts with its data is listed as an archive from then on. It takes an operator who has deleted the history on all founders but one, which is then down or empty at the upgrade. Nothing has recorded that history, so the only cure is to doubt every silent founder, [which was rejected](bugs/upgraded-voters-history-is-not-missed.md) |
 
 ## Wrong guesses
 

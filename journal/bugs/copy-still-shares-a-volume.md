@@ -25,6 +25,6 @@
 
 **Not chosen.** A token that changes at each opening lets through a copy that was made while the original was open. Servers note nothing: a copy under another id is refused by its ties, and one under the same id is that server's older disk, from which it heals.
 
-**What cannot be told.** A clone of the whole file system has the same inodes. A store that was last opened by 0.4.0 or earlier has no note, so the first of the two to be opened takes the volume.
+**What cannot be told.** A clone of the whole file system has the same inodes. A store that was last opened by 0.4.0 or earlier has no note, so the first of the two to be opened takes the volume. [The volume's layers now tell](clone-deletes-its-originals-layers.md).
 
 **Cost.** A store with such a volume that is moved to another file system needs the `rm` command that its refusal prints.

@@ -154,6 +154,9 @@ impl Store {
         lock: DirectoryLock,
         found: &Inspected,
     ) -> Result<Self> {
+        if !options.disk.is_read_only() {
+            check_is_not_overtaken(&options.disk.reader(), dir)?;
+        }
         migrate(&options.disk, dir)?;
         let (OfflineStore { base, chain, files: layer_files, layer_set, .. }, chain_log) =
             OfflineStore::with_chain_log(&options.disk, &Paths::of(dir), &|_, _, opened| opened)?;
@@ -193,7 +196,7 @@ impl Store {
         let orders = Orders::new(&options.disk, dir, is_archive);
         if !options.disk.is_read_only() {
             let volumes = Volumes::of(dir)?;
-            if volumes.is_in_doubt(Place::Layers) {
+            if volumes.is_in_doubt(Place::Layers) || volumes.may_share_layers() {
                 // A crash leaves such layers, but so does a copy of this store that has gone on.
                 layer_files.set_aside_from(chain.summary().next_number)?;
             }
@@ -242,6 +245,19 @@ impl Store {
             counters: Default::default(),
         });
         Ok(Self { _upkeep: Arc::new(Upkeep::start(inner.clone(), lock)?), inner })
+    }
+}
+
+/// Refuses a store that stands alone, if a copy of its directory has added blocks to its `layers/`.
+fn check_is_not_overtaken(reader: &Disk, dir: &Path) -> Result<()> {
+    let volumes = Volumes::of(dir)?;
+    if !volumes.may_share_layers() {
+        return Ok(());
+    }
+    let (log, chain) = ChainLog::open(reader, &dir.join(CHAIN), LayerFiles::new(reader, dir))?;
+    match log.stamp().is_empty() {
+        true => volumes.check_none_has_gone_past(chain.summary().next_number),
+        false => Ok(()),
     }
 }
 

@@ -127,6 +127,28 @@ fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_open() {
     assert!(files(&shell, "volume") == before);
 }
 
+/// The copy's files are put into the original's directory, which a clone has the inode of.
+#[test]
+fn a_clone_of_the_file_system_deletes_no_layer_of_its_original() {
+    for tip in [3, 4] {
+        let shell = Shell::new();
+        shell.commit_blocks("--data data", 1..=2);
+        shell.sh("", "mv data/layers volume && ln -s ../volume data/layers && cp -a data clone");
+        shell.commit_blocks("--data data", 3..=tip);
+        shell.sh("", "mkdir original && mv data/* original && mv clone/* data");
+        // One more layer is what a crash leaves too.
+        if tip > 3 {
+            let before = files(&shell, "volume");
+            shell.fails("run --data data", &["a copy of it has gone on", "adopt --volumes"]);
+            assert!(files(&shell, "volume") == before);
+            shell.ok("adopt --volumes --data data");
+        }
+        shell.ok("run --data data");
+        shell.sh("", "mv volume/set-aside/* volume && rm -r data/* && mv original/* data");
+        assert!(shell.ok("verify --data data").contains(&format!("up to block {tip}")));
+    }
+}
+
 #[test]
 fn a_copy_leaves_an_unnoted_volume_alone_while_its_original_is_closed() {
     let shell = copy_of_an_unnoted_volume().0;

@@ -7,7 +7,7 @@ use crate::base::{PartId, holdings::HOLDS, index::KEYS};
 use crate::names::is_among_layers;
 use crate::superblock::{Place, Server, Superblock};
 use forkwood_disk::{Disk, is_attached, last_owner, may_exist};
-use forkwood_trees::{Code, Error, Result};
+use forkwood_trees::{BlockNumber, Code, Error, Result};
 use std::path::{Path, PathBuf};
 use std::{os::unix::fs::MetadataExt, time::UNIX_EPOCH};
 
@@ -144,6 +144,28 @@ impl Volumes {
         }
         take()?;
         if passes { self.note_user(disk) } else { Ok(()) }
+    }
+
+    /// Whether a copy of this directory may write to its `layers/` too. Nothing tells a clone of the
+    /// whole file system from its original.
+    pub fn may_share_layers(&self) -> bool {
+        self.own.server.is_none() && is_attached(&Place::Layers.within(&self.dir))
+    }
+
+    /// For a store that syncs each block, so that a crash leaves no layer after that of `next`:
+    /// refuses a `layers/` with which a copy of the directory has gone further.
+    pub fn check_none_has_gone_past(&self, next: BlockNumber) -> Result<()> {
+        let layers = self.volumes.iter().find(|it| it.place == Place::Layers);
+        let Volume { found, files, .. } = layers.expect("it is one of those that are tied");
+        // `adopt` leaves it so, until it is next opened.
+        let is_adopted = found.as_ref().is_some_and(|it| it.number > 0 && it.user.is_none());
+        match files.iter().filter_map(|name| name.parse().ok().map(BlockNumber)).max() {
+            Some(last) if last > next && !is_adopted => Err(self.refusal(&format!(
+                "has no block {last}, but its layers/ has, so a copy of it has gone on with that \
+                 volume. Give each a volume of its own. If the other is no longer used"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     fn note_user(&self, disk: &Disk) -> Result<()> {
