@@ -103,3 +103,24 @@ def test_a_dry_run_in_parts_gives_each_transaction_once_with_its_keys_at_hand(cl
     assert asyncio.run(main()) == (list(firsts), 0)
     with pytest.raises(forkwood.InvalidArgumentError, match="at most 2097152 keys"):
         next(client.view().dry_run_in_parts([range(FIRST, FIRST + 2**21 + 1)], read))
+
+
+def test_parts_whose_wait_was_cut_short_never_pass_for_the_whole_block(cluster, client):
+    def interrupt(_view, _slot):
+        raise KeyboardInterrupt
+
+    parts = client.view().dry_run_in_parts([1], interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        next(parts)
+    with pytest.raises(forkwood.InvalidArgumentError, match="that are left"):
+        next(parts)
+
+    async def main():
+        view = await (await forkwood.connect_async(cluster.config, **PATIENT)).view()
+        parts = view.dry_run_in_parts([1], lambda _view, _slot: asyncio.Event().wait())
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(anext(parts), 0.05)
+        with pytest.raises(forkwood.InvalidArgumentError, match="that are left"):
+            await anext(parts)
+
+    asyncio.run(main())

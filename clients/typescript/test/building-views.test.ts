@@ -151,6 +151,15 @@ test('a dry run in parts makes the same block, with no miss and hardly more keys
   }
 });
 
+test('the parts are of the transactions as they were at the call', async () => {
+  await using view = await ExecutorView.open(direct);
+  const pool = [1, 2, 3];
+  const parts = view.dryRunInParts(pool, async () => {});
+  pool.length = 1;
+  assert.deepEqual((await parts.next()).value, [1, 2, 3]);
+  assert.equal((await parts.next()).done, true);
+});
+
 test('a seal between parts leaves no old value to the later ones', async () => {
   const ledger = new Ledger('seals', 20_000);
   await ledger.found(direct);

@@ -4,9 +4,12 @@ import asyncio
 import inspect
 import itertools
 from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterator
-from contextlib import suppress
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar, cast
 from weakref import WeakKeyDictionary
+
+from ._errors import InvalidArgumentError
+
+_T = TypeVar("_T")
 
 
 class Doorbell(Protocol):
@@ -98,22 +101,47 @@ def dry_run(turns: Any, listed: list[object], execute: Execute, is_async: bool) 
 
 def dry_run_in_parts(turns: Any, listed: list[object], execute: Execute, is_async: bool) -> object:
     check(execute, is_async)
+    return (AsyncParts if is_async else BlockingParts)(Parts(turns, listed, execute, is_async))
 
-    async def awaited() -> AsyncIterator[list[object]]:
-        while True:
-            await run_passes(turns, listed, execute, is_async)
-            if not (part := listed[slice(*turns.span)]):
-                return
-            yield part
 
-    def blocking() -> Iterator[list[object]]:
-        while True:
-            run_blocking(run_passes(turns, listed, execute, is_async))
-            if not (part := listed[slice(*turns.span)]):
-                return
-            yield part
+class Parts:
+    """Ends only after the last transaction. A generator would also end after any exception."""
 
-    return awaited() if is_async else blocking()
+    def __init__(self, turns: Any, listed: list[object], execute: Execute, is_async: bool) -> None:
+        self._run: tuple[Any, list[object], Execute, bool] | None
+        self._run = turns, listed, execute, is_async
+
+    async def take(self) -> list[object]:
+        """The next part, which is empty at the end."""
+        run, self._run = self._run, None
+        if run is None:
+            raise InvalidArgumentError(
+                "the wait for an earlier part has not ended well; call `dry_run_in_parts` again, "
+                "with the transactions that are left"
+            )
+        await run_passes(*run)
+        self._run = turns, listed, _, _ = run
+        return listed[slice(*turns.span)]
+
+
+class AsyncParts(AsyncIterator[list[object]]):
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+
+    async def __anext__(self) -> list[object]:
+        if part := await self._parts.take():
+            return part
+        raise StopAsyncIteration
+
+
+class BlockingParts(Iterator[list[object]]):
+    def __init__(self, parts: Parts) -> None:
+        self._parts = parts
+
+    def __next__(self) -> list[object]:
+        if part := run_blocking(self._parts.take()):
+            return part
+        raise StopIteration
 
 
 def check(execute: Execute, is_async: bool) -> None:
@@ -121,10 +149,12 @@ def check(execute: Execute, is_async: bool) -> None:
         raise TypeError("an `async def` needs a view from `connect_async`")
 
 
-def run_blocking(steps: Coroutine[Any, Any, object]) -> None:
-    # It awaits nothing, so one step takes it to its end.
-    with suppress(StopIteration):
+def run_blocking(steps: Coroutine[Any, Any, _T]) -> _T:
+    try:
         steps.send(None)
+    except StopIteration as end:
+        return cast(_T, end.value)
+    raise AssertionError("it awaits nothing, so one step takes it to its end")
 
 
 async def run_passes(turns: Any, listed: list[object], execute: Execute, is_async: bool) -> None:

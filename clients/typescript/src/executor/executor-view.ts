@@ -239,7 +239,7 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * the transactions need more than 2,097,152 keys, or `cachedKeys` if that is more.
    */
   async dryRun<T>(transactions: readonly T[], execute: Execute<T>): Promise<boolean> {
-    return this.#dryRunOf(execute).passes(list('transactions', transactions));
+    return this.#dryRunOf(execute).passes([...list('transactions', transactions)]);
   }
 
   /**
@@ -247,10 +247,12 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * Execute each part before you take the next. The server then hashes the first parts while it
    * fetches the keys of the last.
    */
-  async *dryRunInParts<T>(
-    transactions: readonly T[],
-    execute: Execute<T>,
-  ): AsyncGenerator<T[], void> {
+  dryRunInParts<T>(transactions: readonly T[], execute: Execute<T>): AsyncGenerator<T[], void> {
+    // The caller may take each part off its own array. What is no array is refused at the first part.
+    return this.#inParts(Array.isArray(transactions) ? [...transactions] : transactions, execute);
+  }
+
+  async *#inParts<T>(transactions: readonly T[], execute: Execute<T>): AsyncGenerator<T[], void> {
     const [run, all] = [this.#dryRunOf(execute), list('transactions', transactions)];
     yield* inParts(run, all, this.client.hasServerWithin(NEAR_MS));
   }
