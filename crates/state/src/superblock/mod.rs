@@ -1,6 +1,6 @@
 //! What each volume of a data directory says of itself: whose it is, and what it has held.
 //!
-//! On disk it has [two slots](slots), and while its directory is locked it has [one owner](owner).
+//! On disk it has two slots, and while its directory is locked it has one owner.
 //! No commit writes it.
 
 pub(crate) mod markers;
