@@ -30,3 +30,7 @@ A copy of up to 8,192 blocks still checks first. There, a layer that fails costs
 Nothing stored changes. Whether a copy is long follows from the progress that earlier releases saved too, so theirs go on. A long copy that resumes writes its window's layers once more, with new links.
 
 A copier that falls 8,192 blocks behind its donor starts again, where before it had 4 GiB. So does a backup of a spread state that lasts 32,768 blocks: its shares are of different blocks, so it must keep every layer between them, and a restore opens them all.
+
+## What was seen
+
+Both scripts ran on a debug build, side by side on three cores of a busy machine. The donor had at most 5,518 mappings at the nine looks during 90,000 blocks. The copier stayed at 8,393 mappings up to block 65,000. Once its link was fast, it had not ended within the script's 90 s, was killed, and was ready 26 s after its restart. Where that time went was not measured.

@@ -6,4 +6,6 @@
 
 **Fix.** Each layer's keys are sorted already. So samples cut them into ranges of about 262,144 keys, and each range is gathered, sorted and made into buckets by itself. Batches of *layers* were not tried: each would be merged into every bucket, while the old and the new index both exist.
 
+**Seen.** With 512 MiB and 7.4 million keys, the script's two starts now peak at 216 and 235 MiB, where the tester saw 650. The time of a start was not compared on a quiet machine.
+
 **Test.** `start_memory.rs` in the crate `state`, which reads the process's peak.
