@@ -5,7 +5,7 @@ use crate::budgets::{Budgets, Revision};
 use crate::directory::{Claim, DirectoryLock, Inspected};
 use crate::migration::untied::check_volumes_fit;
 use crate::version::KnownVersion;
-use forkwood_disk::{Disk, is_churning};
+use forkwood_disk::{Disk, is_churning, is_dir};
 use forkwood_trees::Result;
 use futures::future::BoxFuture;
 use std::path::Path;
@@ -213,12 +213,15 @@ impl Options {
     /// Locks `dir` for as long as the claim lives, and lets calls with these options work under that
     /// lock, one at a time. A missing directory is made, unless the disk is only for reading.
     pub fn claim(&mut self, dir: &Path) -> Result<Arc<Claim>> {
-        match Inspected::of(dir)? {
-            _ if dir.try_exists()? => {}
-            missing if self.disk.is_read_only() => missing.check_has_store()?,
-            _ => self.disk.create_dir(dir)?,
+        if !is_dir(dir)? {
+            match Inspected::of(dir)? {
+                missing if self.disk.is_read_only() => missing.check_has_store()?,
+                _ => self.disk.create_dir(dir)?,
+            }
         }
         let claim = Claim::new(dir, &self.disk)?;
+        // Only now, since another user's changes would look like damage.
+        Inspected::of(dir)?;
         (self.claim, self.disk) = (Arc::downgrade(&claim), claim.disk.clone());
         Ok(claim)
     }
@@ -270,4 +273,13 @@ fn only_a_full_page_cache_that_is_far_too_small_is_bypassed() {
     assert!(bypasses(30, 1));
     assert!(!bypasses(30, 30));
     assert!(!bypasses(100, 1));
+}
+
+#[test]
+fn a_directory_in_use_is_refused_as_that_whatever_its_user_is_changing() {
+    let dir = tempfile::tempdir().unwrap();
+    let _first = Options::default().claim(dir.path()).unwrap();
+    std::os::unix::fs::symlink("being-moved", dir.path().join("base")).unwrap();
+    let refusal = Options::default().claim(dir.path()).err().unwrap();
+    assert!(refusal.message.contains("in use"), "{refusal}");
 }

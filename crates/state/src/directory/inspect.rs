@@ -166,8 +166,11 @@ impl Inspected {
     /// The user whom the store in `dir` belongs to, or else the one who has begun to make one.
     pub fn servers_user(dir: &Path) -> Result<Option<u32>> {
         let is_own = |name: &String| name == CHAIN || Superblock::has_name(name);
-        let first = entries(dir)?.into_iter().find(is_own);
-        Ok(first.map(|name| dir.join(name).symlink_metadata()).transpose()?.map(|it| it.uid()))
+        let files = entries(dir)?.into_iter().filter(is_own);
+        // The caller has no lock, so a server that runs there may have renamed one since.
+        let is_gone = |error: &std::io::Error| error.kind() == ErrorKind::NotFound;
+        let mut found = files.map(|name| dir.join(name).symlink_metadata());
+        Ok(found.find(|it| !it.as_ref().is_err_and(is_gone)).transpose()?.map(|it| it.uid()))
     }
 
     /// Whether it has a store or what is left of one, beside a first copy that is being made.
@@ -384,4 +387,19 @@ impl Inspected {
     fn refusal(&self, why: &str) -> Error {
         Code::InvalidArgument.because(format!("{} {why}", self.dir.display()))
     }
+}
+
+#[test]
+fn the_user_of_a_directory_is_found_while_its_server_saves_a_superblock() {
+    let dir = tempfile::tempdir().unwrap();
+    let (draft, saved) = (dir.path().join("superblock-0.tmp"), dir.path().join("superblock-1"));
+    std::fs::write(&saved, "").unwrap();
+    let user = saved.metadata().unwrap().uid();
+    let save = || std::fs::hard_link(&saved, &draft).and_then(|()| std::fs::remove_file(&draft));
+    std::thread::scope(|scope| {
+        let saving = scope.spawn(|| (0..20_000).for_each(|_| save().unwrap()));
+        while !saving.is_finished() {
+            assert_eq!(Inspected::servers_user(dir.path()), Ok(Some(user)));
+        }
+    });
 }
