@@ -11,7 +11,7 @@
 **Its sibling.** The list was only in memory, so a service that started the command again called the backup current once more, as an independent model tester found (`restarted-follow-forgets-loss`). The first run now saves the list of the copy's files.
 The watch also took a stranger's file that came and went for a loss (`stranger-ends-followed-backup`). Only the log's files now join the list later, as `a_strangers_file_may_come_and_go_in_a_followed_backup` shows.
 
-**Still so.** It does not notice wrong bytes, which `verify` finds, the loss of another writer's share, or every file that went before the backup was first followed.
+**Later.** It did not notice wrong bytes, the loss of another writer's share, or every file that went before the backup was first followed. [Now it does](followed-backup-without-a-share-is-current.md).
 
 **Test.** `cli::followed_backup::a_backup_that_has_lost_files_is_not_called_current`.
 

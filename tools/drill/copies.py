@@ -116,8 +116,9 @@ def found(w: World, dice: Dice, server: Server) -> bool:
     return done.ok or (done.has_met_fault and "belongs to a server already" in done.err)
 
 
-def set_up(w: World, dice: Dice, sources: list[Path], server: Server) -> bool:
-    is_restored = restore_from(w, dice.sub(server), sources, server.data, "--config", server.config)
+def set_up(w: World, dice: Dice, sources: list[Path], server: Server, *options: str) -> bool:
+    target = ("--config", server.config, *options)
+    is_restored = restore_from(w, dice.sub(server), sources, server.data, *target)
     return is_restored and found(w, dice, server)
 
 
@@ -165,11 +166,15 @@ def carry_on(w: World, dice: Dice) -> None:
 def restore(w: World, dice: Dice) -> None:
     w.need_all_voters()
     holders: list[Server] = []
+    options: list[str] = []
     if dice.chance("survivors", 50):
         chosen, model = survivors(w, dice)
         sources = [it.data for it in chosen]
         holders = [it for it in chosen if it.role == "holder"]
         is_sound = all(it.disk is Disk.SOUND for it in chosen) and w.cluster.has_all_copies()
+        # An operator who leaves an archive out has to say so. The others' blocks are still owed.
+        if is_sound and any(it.is_archive and it not in chosen for it in w.cluster.members):
+            options = ["--allow-missing-history"]
     else:
         source = dice.pick("backup", w.backups) if w.backups else take_backup(w, dice)
         if not source:
@@ -179,7 +184,7 @@ def restore(w: World, dice: Dice) -> None:
     is_spread = dice.chance("spread", 60 if holders else 25)
     new = new_cluster(w, dice, is_spread, bool(model.kept) and dice.chance("archive", 85))
     for server in new.servers:
-        if not set_up(w, dice, sources, server):
+        if not set_up(w, dice, sources, server, *options):
             if is_sound and len(sources) == 1:
                 raise Violation("a sound source does not restore", f"onto {server}")
             return carry_on(w, dice)

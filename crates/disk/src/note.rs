@@ -44,6 +44,13 @@ impl Disk {
         }
     }
 
+    /// Whether the file is there, and is read as it is. Damage is an error.
+    pub fn lacks_checksum(&self, path: &Path) -> io::Result<bool> {
+        let Some(content) = self.read_note(path)? else { return Ok(false) };
+        // A followed backup may have replaced it meanwhile, though never by one without a checksum.
+        Ok(self.read(path)? == content)
+    }
+
     /// `None` if there is no such file. Damage is [`io::ErrorKind::InvalidData`].
     pub fn read_note(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
         let file = match self.read(path) {

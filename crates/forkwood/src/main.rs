@@ -2,6 +2,7 @@
 
 mod allocator;
 mod arguments;
+mod checking;
 mod commands;
 mod inquiry;
 mod leaves;

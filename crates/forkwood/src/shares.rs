@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-const MANIFEST: &str = "share.json";
+pub const MANIFEST: &str = "share.json";
 const MOST_SHARES: u16 = 1000;
 
 /// One of so many shares, from 1.

@@ -27,11 +27,12 @@ mod fuzz;
 mod golden;
 
 pub use durable::backup;
-pub use durable::missing_history::{MissingHistory, missing_history};
+pub use durable::listed_history::{ListedHistory, listed_history, listed_witnesses};
+pub use durable::missing_history::missing_history;
 pub use durable::survivors::{Doubts, Survivors};
 pub use peer::{ENTRY_BYTES_HEADER, PeerName, PeerService};
-pub use raft::verify_log;
 pub use raft::voters_file::{check_voters_file, newest_voters};
+pub use raft::{notes_in, verify_log};
 pub use roles::holder::{HolderServer, KeptExtents, revoked_on};
 pub use roles::mirror::only_swaps_receipts;
 pub use running::founding::{found, found_with};

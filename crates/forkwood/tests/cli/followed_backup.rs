@@ -335,6 +335,42 @@ fn a_backup_that_has_lost_files_is_not_called_current() {
 }
 
 #[test]
+fn nor_is_one_that_has_lost_a_share_beside_it() {
+    let shell = Shell::with_cluster("--voters 1 --leaves 500");
+    let writer = |to, share| format!("backup {CLUSTER} --to {to} --share {share}/2 --follow");
+    let mut follower = Running::start(&shell, &writer("b", 1));
+    shell.ok(&writer("b", 2));
+    follower = follower.current();
+    shell.sh("b", "mv share-2-of-2 ..");
+    for (is_fine, said) in [follower.end(), Running::start(&shell, &writer("b", 1)).end()] {
+        assert!(!is_fine && said.contains("share-2-of-2 has been deleted or moved"), "{said}");
+    }
+    shell.sh("b", "rm share-1-of-2/followed-files.json");
+    let mut alone = Running::start(&shell, &writer("b", 1));
+    let first = BufReader::new(alone.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    assert!(first.starts_with("Not watched: 1 of the 2 shares"), "{first}");
+}
+
+#[test]
+fn nor_is_one_that_has_wrong_bytes_or_lost_a_file_before_it_was_followed() {
+    let shell = Shell::with_cluster("--voters 1 --leaves 500");
+    shell.commit_blocks(CLUSTER, 1..=2);
+    let assert_is_dead = |mut follower: Running, words| {
+        let (is_fine, said) = follower.end();
+        assert!(!is_fine && said.contains(words) && !said.contains("is current"), "{said}");
+    };
+    let follower = Running::following(&shell);
+    shell.sh("b/base/part-1", "printf xy | dd of=0.leaves bs=1 seek=99 conv=notrunc status=none");
+    assert_is_dead(follower, "can no longer be restored");
+    assert_is_dead(Running::start(&shell, &follow()), "can no longer be restored");
+
+    shell.sh(".", "rm -r b");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.sh("b", "rm orders/1");
+    assert_is_dead(Running::start(&shell, &follow()), "lost the witnesses of block 1");
+}
+
+#[test]
 fn a_strangers_file_may_come_and_go_in_a_followed_backup() {
     let shell = Shell::with_cluster("--voters 1");
     drop(Running::following(&shell));

@@ -8,7 +8,7 @@ use serde_json::json;
 use std::fs;
 
 /// Only the archives, from server 2 on, have the blocks before 7.
-fn with_archives(archives: u64) -> Shell {
+pub fn with_archives(archives: u64) -> Shell {
     let shell =
         Shell::with_cluster(&format!("--voters 1 --archives {archives} --history-blocks 2"));
     shell.commit_blocks(CLUSTER, 1..=8);
@@ -226,7 +226,7 @@ fn an_archive_that_lacks_a_span_or_its_volume_says_so() {
     shell.ok("cluster down --dir c");
     shell.sh("c", "cp -a node-2 ../sound");
     shell.ok("verify --data sound/data");
-    let said = shell.ok("restore --from c/node-1/data --data voters");
+    let said = shell.ok("restore --from c/node-1/data --data voters --allow-missing-history");
     assert!(said.contains("It leaves out the archives' blocks 0 to 7, 15 to 18."), "{said}");
     let error_at =
         |block| shell.script(CLUSTER, &[json!({"op": "roots", "block": block})])[0]["error"].take();

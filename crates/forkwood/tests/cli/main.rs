@@ -27,6 +27,7 @@ mod kept_authorities;
 mod large_rebuild;
 mod last_copies;
 mod lasting_clients;
+mod left_out;
 mod local_cluster;
 mod logs_and_signals;
 mod lost_voters;

@@ -193,7 +193,8 @@ fn restored_blocks_have_their_witnesses_whatever_they_come_from() {
     shell.ok("cluster down --dir c");
     let sources = [("history", 1..=8), ("shares", 6..=8), ("b", 7..=9), ("c/node-1/data", 7..=9)];
     for (at, (from, blocks)) in sources.into_iter().enumerate() {
-        shell.ok(&format!("restore --from {from} --data {at}"));
+        let allowed = if from == "c/node-1/data" { "--allow-missing-history" } else { "" };
+        shell.ok(&format!("restore --from {from} --data {at} {allowed}"));
         shell.ok(&format!("verify --data {at}"));
         assert_eq!(witnessed_blocks(&shell, &at.to_string()), Vec::from_iter(blocks), "{from}");
     }

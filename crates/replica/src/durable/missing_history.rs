@@ -5,19 +5,11 @@ use forkwood_store::{BlockSet, Inspected, Stock, Store, superblock::History};
 use forkwood_trees::Result;
 use std::path::Path;
 
-#[derive(Default)]
-pub struct MissingHistory {
-    /// The old blocks that the server has had, and lacks.
-    pub own: BlockSet,
-    /// Those that the other archives may have.
-    pub of_others: BlockSet,
-}
-
-/// `store` is opened from `dir`. Only a server's log can list single blocks. A backup has a record
-/// of its own for those.
-pub async fn missing_history(dir: &Path, store: &Store) -> Result<MissingHistory> {
+/// The old blocks that the `store` in `dir` has had, and lacks. Only a server's log can list single
+/// blocks. A backup has a record of its own for those.
+pub async fn missing_history(dir: &Path, store: &Store) -> Result<BlockSet> {
     let (found, stamp) = (Inspected::of(dir)?, store.stamp());
-    let (mut own, mut of_others) = <(BlockSet, BlockSet)>::default();
+    let mut own = BlockSet::default();
     if found.has_lost_history()? {
         own = BlockSet::since(Default::default());
     }
@@ -27,14 +19,7 @@ pub async fn missing_history(dir: &Path, store: &Store) -> Result<MissingHistory
             let shown = store.inventory().await?;
             own = position.may_have(id, Some(&shown)).blocks.without(&shown.possible.blocks);
         }
-        for other in position.archives.iter().filter(|other| **other != id) {
-            of_others = of_others.with(&position.may_have(*other, None).blocks);
-        }
     }
-    let window = BlockSet::since(store.chain().oldest.number);
-    let old = async |blocks: BlockSet| {
-        let stock = Stock { blocks: blocks.without(&window), ..Stock::default() };
-        store.canonical_among(stock).await.map(|it| it.blocks)
-    };
-    Ok(MissingHistory { own: old(own).await?, of_others: old(of_others).await? })
+    let blocks = own.without(&BlockSet::since(store.chain().oldest.number));
+    Ok(store.canonical_among(Stock { blocks, ..Stock::default() }).await?.blocks)
 }

@@ -7,6 +7,7 @@ pub mod directory;
 mod effect;
 pub mod first_archives;
 pub mod held_blocks;
+pub mod listed_history;
 pub mod log;
 pub mod missing_history;
 pub mod pace;

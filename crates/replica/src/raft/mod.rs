@@ -29,7 +29,7 @@ pub use incarnation::{CLOSE_BEHIND_ENTRIES, Incarnation};
 pub use intake::MOST_BLOCKS_BEHIND;
 pub use propose::FULL_DISK_PATIENCE;
 pub use survey::{Floor, Standing};
-pub use verifying::verify_log;
+pub use verifying::{notes_in, verify_log};
 pub use witnesses::Witnesses;
 
 use crate::{ReplicaConfig, Role, schema::consensus::Types, state::node::Node};

@@ -71,7 +71,9 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
     });
     let (tip, uncopied, unwitnessed) = copied.await?;
     left_out.extend(uncopied.ranges());
-    recorded::write(to, &options).await.with_context(incomplete)?;
+    let record =
+        async { recorded::write(&Store::open(to, options.clone())?, to, &options.disk).await };
+    record.await.with_context(incomplete)?;
     claim.finish()?;
     let history = Vec::from_iter(history::blocks_of(&lenders).without(&uncopied).ranges());
     let since = history.first().map(|first| {

@@ -8,7 +8,7 @@ use super::board::{Board, Heard, say_is_complete};
 use super::history::{self, Choice};
 use super::servers::{Donors, check_version, note_version};
 use crate::shares::{Manifest, Place, Written};
-use crate::{left_out::tell_left_out, output, signals};
+use crate::{left_out::tell_left_out, output, recorded, signals};
 use anyhow::{Context, Result, bail};
 use forkwood_access::progress;
 use forkwood_client::Client;
@@ -133,6 +133,8 @@ impl Writer<'_> {
             orders: self.choice.copy_witnesses(self.client, copy, &chain, &archived).await?,
             blocks: archived.blocks.without(&BlockSet::since(chain.oldest.number)),
         };
+        let (dir, disk) = (&self.dir, &self.options.disk);
+        recorded::write(&recorded::open(dir, &self.options)?, dir, disk).await?;
         let last = self.save(own_block.get().map(|&block| Written { round, block }), true)?;
         self.claim.finish()?;
         Ok((last, format!(" and the chain up to block {}", chain.tip.number), left_out))

@@ -1,12 +1,13 @@
 //! The open sources, and the copies that are made of them.
 
+use super::known::{Allowed, Known, archived_in};
 use super::source::Source;
-use crate::{left_out::WitnessesArg, recorded};
+use crate::recorded;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use forkwood_access::progress;
 use forkwood_access::stopped::check_has_history;
 use forkwood_control::{Map, Settings};
-use forkwood_replica::{Doubts, Survivors, backup::is_followed, missing_history, revoked_on};
+use forkwood_replica::{Doubts, Survivors, backup::is_followed, revoked_on};
 use forkwood_store::{
     BlockSet, ChainSummary, Floor, Holder, Inspected, Options, RAFT, RAFT_LOG, Shortfall, Stock,
     Store, SurvivingLeaves, restore_state,
@@ -47,12 +48,9 @@ pub struct Donors {
     scratch: PathBuf,
     /// The witnesses that the last copy lacks.
     shortfall: Shortfall,
-    /// What the backups among the sources had when they were finished.
-    recorded: Stock,
-    /// The old blocks that the servers among the sources have had, and now lack.
-    lacked: BlockSet,
-    /// Those that their cluster's other archives may have.
-    elsewhere: BlockSet,
+    known: Known,
+    /// The directory of the furthest store, if that is a copy.
+    open_copy: Option<PathBuf>,
 }
 
 impl Donors {
@@ -84,12 +82,7 @@ impl Donors {
         kept: Option<&Holder>,
         scratch: &Path,
     ) -> Result<Self> {
-        let (mut lacked, mut elsewhere) = <(BlockSet, BlockSet)>::default();
-        for (dir, store) in dirs.iter().zip(&stores) {
-            let missing = missing_history(dir, store).await?;
-            lacked.extend(missing.own.ranges());
-            elsewhere.extend(missing.of_others.ranges());
-        }
+        let known = Known::to(&Vec::from_iter(dirs.iter().copied().zip(&stores))).await?;
         let busy = progress::spinner("Reading logs");
         let stamps = Vec::from_iter(dirs.iter().copied().zip(stores.iter().map(Store::stamp)));
         let mut survivors = Survivors::read(&stamps)?;
@@ -135,7 +128,6 @@ impl Donors {
             let found = SurvivingLeaves::find(&holders, level, &stores[0]);
             leaves = Some(found.inspect(|leaves| leaves.lend_to(&stores[0])));
         }
-        let recorded = dirs.iter().map(|dir| recorded::read(dir)).collect::<Result<Vec<_>>>()?;
         Ok(Self {
             chain: stores[0].chain(),
             stores,
@@ -154,9 +146,8 @@ impl Donors {
             survivors: Some(survivors),
             scratch: scratch.into(),
             shortfall: Shortfall::default(),
-            recorded: recorded.iter().sum(),
-            lacked,
-            elsewhere,
+            known,
+            open_copy: None,
         })
     }
 
@@ -264,31 +255,40 @@ impl Donors {
         self.advance(dir, options, keeps_holders).await
     }
 
-    /// The old blocks that a source has had, and that none has now.
-    pub async fn lost_history(&self) -> Result<BlockSet> {
-        let histories = self.stores.iter().filter_map(Store::archive);
-        let shown = BlockSet::from_iter(histories.flat_map(|history| history.blocks));
-        let blocks = self.lacked.without(&shown);
-        Ok(self.furthest().canonical_among(Stock { blocks, ..Stock::default() }).await?.blocks)
+    /// Fails if a copy that is to keep a history is sure to lack some of it. It spares the copying.
+    pub async fn check_have_history(&self, allowed: Allowed) -> Result<()> {
+        self.known.blocks_left_out(&self.stores, self.shown(), allowed).await.map(drop)
     }
 
-    /// What the copy that was made with `options` lacks. It fails if a source has some of that,
+    /// What the copy that was made with `options` lacks. It fails if a source knows of some of that,
     /// unless the operator does without it.
-    pub fn left_out(&self, options: &Options, witnesses: WitnessesArg) -> Result<Stock> {
+    pub async fn left_out(&self, options: &Options, mut allowed: Allowed) -> Result<Stock> {
         let (oldest, mut left) = (self.chain.oldest.number, self.shortfall.clone());
-        let mut blocks = BlockSet::default();
-        if !options.archive || !self.stores.iter().any(Store::is_archive) {
-            let histories = self.stores.iter().filter_map(Store::archive);
-            blocks = BlockSet::from_iter(histories.flat_map(|history| history.blocks));
-            blocks = blocks.with(&self.elsewhere).without(&BlockSet::since(oldest));
+        let mut has = BlockSet::since(oldest);
+        if options.archive && self.stores.iter().any(Store::is_archive) {
+            has = has.with(&self.shown());
+        } else {
             // A log may have moved the window on since the copy.
             left.lacking = left.lacking.within(&BlockSet::after(oldest));
         }
-        left.known.extend(self.recorded.orders.ranges());
-        if !left.silent.is_empty() {
-            left.known = left.lacking.clone();
-        }
-        witnesses.check(&left).map(|()| Stock { blocks, orders: left.lacking })
+        // The operator has chosen a server that keeps no history.
+        allowed.allow_missing_history |= !options.archive;
+        let blocks = self.known.blocks_left_out(&self.stores, has, allowed).await?;
+        Ok(Stock { blocks, orders: self.known.witnesses_left_out(left, allowed)? })
+    }
+
+    /// The blocks of the furthest store's window, and of every history.
+    fn shown(&self) -> BlockSet {
+        archived_in(&self.stores).with(&BlockSet::since(self.chain.oldest.number))
+    }
+
+    /// Records what the finished copy in `dir` has, as a backup does.
+    pub async fn record(&self, dir: &Path, options: &Options) -> Result<()> {
+        let copy = match self.open_copy.as_deref() == Some(dir) {
+            true => self.furthest().clone(),
+            false => recorded::open(dir, options)?,
+        };
+        recorded::write(&copy, dir, &options.disk).await
     }
 
     /// Whether a store without leaves is to work out blocks of these sizes, and so keep their layers.
@@ -337,6 +337,7 @@ impl Donors {
         Survivors::mark(&store, keeps_holders, &self.map).await?;
         self.chain = store.chain();
         self.stores.insert(0, store);
+        self.open_copy = Some(dir.into());
         Ok(())
     }
 
@@ -368,8 +369,7 @@ impl Donors {
 
     /// The blocks of all the histories, but for those that were dropped after one had stopped.
     async fn archived(&self) -> Result<Vec<RangeInclusive<BlockNumber>>> {
-        let recorded = self.recorded.blocks.without(&BlockSet::after(self.furthest().tip().number));
-        let mut blocks = Vec::from_iter(recorded.ranges());
+        let mut blocks = Vec::new();
         for store in &self.stores {
             let Some(history) = store.archive() else { continue };
             let mut last = store.tip();

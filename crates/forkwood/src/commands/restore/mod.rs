@@ -1,11 +1,12 @@
 //! `forkwood restore`.
 
 mod donors;
+mod known;
 mod report;
 mod source;
 mod target;
 
-use crate::{left_out::WitnessesArg, unfinished::warn_unless_tidied};
+use crate::{recorded, unfinished::warn_unless_tidied};
 use anyhow::{Context, Result, bail, ensure};
 use donors::Donors;
 use forkwood_replica::KeptExtents;
@@ -13,6 +14,7 @@ use forkwood_store::{
     Claim, Contents, EXTENTS, Holder, Options, Stock, Store, Work, raise_version,
 };
 use forkwood_trees::BlockNumber;
+use known::Allowed;
 use report::{End, Extents, Report};
 use source::Source;
 use std::path::PathBuf;
@@ -37,16 +39,6 @@ pub struct Args {
     block: Option<u64>,
     #[command(flatten)]
     allowed: Allowed,
-}
-
-/// What the operator does without.
-#[derive(Clone, Copy, clap::Args)]
-struct Allowed {
-    /// Succeed without the old blocks that a surviving archive has had, and that no source has now
-    #[arg(long)]
-    allow_missing_history: bool,
-    #[command(flatten)]
-    witnesses: WitnessesArg,
 }
 
 impl Args {
@@ -81,6 +73,7 @@ impl Args {
         let clear = if kept.is_some() { Claim::clear_around_extents } else { Claim::clear };
         // Another backup may have taken the path since a restore from it was cut short.
         clear(&claim)?;
+        claim.disk.remove_all(&data.join(recorded::FILE))?;
         let block = self.block.map(BlockNumber);
         let is_a_source =
             own.is_some() && self.from.iter().any(|dir| dir.canonicalize().ok() == own);
@@ -142,16 +135,13 @@ async fn restore(
     if target.has_chain() {
         if target.options.archive {
             donors.add_logged_histories().await?;
+            donors.check_have_history(allowed).await?;
         }
-        let lost = donors.lost_history().await?;
-        ensure!(
-            lost.is_empty() || !target.options.archive || allowed.allow_missing_history,
-            "--from lacks {lost}, which an archive among them has had; put back the volume or the \
-             span that has them, or go on without them with --allow-missing-history"
-        );
         donors.copy_to(&target.dir, &target.options, keeps_holders).await?;
-        left_out = donors.left_out(&target.options, allowed.witnesses)?;
-        left_out.blocks = left_out.blocks.with(&lost);
+        left_out = donors.left_out(&target.options, allowed).await?;
+        if target.is_whole() {
+            donors.record(&target.dir, &target.options).await?;
+        }
     } else if has_share && donors.is_behind() {
         let top = Options { top_only: true, ..Options::default() };
         donors.copy_to(&scratch.path().join("chain"), &top, keeps_holders).await?;

@@ -10,6 +10,7 @@ mod writing;
 
 pub use board::{Note, Notice, Stage};
 pub use reading::LoggedBlocks;
+pub(crate) use segments::FOLLOWED;
 pub use segments::{is_followed, is_of_the_log};
 pub use writing::BackupLog;
 

@@ -1,6 +1,7 @@
 //! Keeping a complete backup current, by adding the voters' log to it.
 
 mod files;
+mod watch;
 
 use super::board;
 use super::servers::{
@@ -8,20 +9,20 @@ use super::servers::{
 };
 use crate::{arguments::ClusterArg, output, shares::Manifest, signals};
 use anyhow::{Context, Result, bail, ensure};
-use files::{Files, check_has_extents};
+use files::check_has_extents;
 use forkwood_access::stopped::reading;
 use forkwood_client::Client;
 use forkwood_disk::Disk;
-use forkwood_replica::backup::{BackupLog, BackupRequest, Batch, LoggedBlocks, SHOW_PERIOD};
+use forkwood_replica::backup::{BackupLog, BackupRequest, Batch, SHOW_PERIOD};
 use forkwood_store::Store;
 use forkwood_trees::{Code, Error, Header};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::block_in_place;
+use watch::Watch;
 
 /// A silent voter is given up soon. While all fail they get longer, in case the link is slow.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,9 +32,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A lag that is worth a line.
 const LONG_LAG: Duration = Duration::from_secs(10);
-/// Its files are looked at this often, unless that would take more than one part in so many of the time.
-const WATCH_PERIOD: Duration = Duration::from_secs(1);
-const WATCH_SHARE: u32 = 20;
 
 /// Runs until it is stopped, or can no longer catch up. `dir` has the store of the backup `name`.
 pub async fn follow(cluster: &ClusterArg, client: &Client, dir: &Path, name: &str) -> Result<()> {
@@ -62,46 +60,48 @@ pub async fn follow(cluster: &ClusterArg, client: &Client, dir: &Path, name: &st
     }
 
     let is_dead = || format!("{shown} can no longer be restored; begin a new backup");
-    let files = Arc::new(Mutex::new(Files::since_first_followed(dir).with_context(is_dead)?));
+    let watch = Watch::of(dir).with_context(is_dead)?;
+    if let Some(shares) = manifest.map(|it| usize::from(it.place.shares))
+        && watch.dirs.len() < shares
+    {
+        output::line(format_args!(
+            "Not watched: {} of the {shares} shares, which were not beside {shown} when it was first followed.",
+            shares - watch.dirs.len()
+        ))?;
+    }
     let follower = Follower {
         client: client.clone().into(),
         dir,
         name,
+        watch: &watch,
         current_at: None.into(),
         has_seen: log.has_seen(name).into(),
     };
     tokio::select! {
-        () = signals::stop_request()? => {}
+        watched = watch.until(signals::stop_request()?) => watched.with_context(is_dead)?,
         failed = follower.append_all(log, &copied) => {
             return failed.with_context(|| format!("{shown} is no longer kept current, and keeps what it has"));
         }
-        failed = watch(dir, stamp, files.clone()) => return failed.with_context(is_dead),
         never = follower.report() => never,
         never = follower.keep_in_touch(cluster, &cluster_name) => never,
         () = follower.keep_showing() => unreachable!("it does not end"),
     }
-    block_in_place(|| files.lock().check()).with_context(is_dead)?;
     let current_at = *follower.current_at.lock();
     let lag =
         current_at.with_context(|| format!("interrupted before {shown} had caught up"))?.elapsed();
-    output::line(format_args!("{shown} has all that was acknowledged until {lag:.1?} ago."))
-}
-
-/// Returns once the backup lacks something. The log's new entries do not wait for its reading.
-async fn watch(dir: &Path, stamp: Vec<u8>, files: Arc<Mutex<Files>>) -> Result<()> {
-    let dir = dir.to_owned();
-    spawn_blocking(move || LoggedBlocks::of(&dir, &stamp)).await??;
-    loop {
-        let (began, files) = (Instant::now(), files.clone());
-        spawn_blocking(move || files.lock().check()).await??;
-        tokio::time::sleep(WATCH_PERIOD.max(WATCH_SHARE * began.elapsed())).await;
-    }
+    let unread = || format!("interrupted before {shown} had been checked");
+    let age = watch.sound_at().with_context(unread)?.elapsed();
+    output::line(format_args!(
+        "{shown} has all that was acknowledged until {lag:.1?} ago. It was last read and checked \
+         {age:.1?} ago."
+    ))
 }
 
 struct Follower<'a> {
     client: Mutex<Client>,
     dir: &'a Path,
     name: &'a str,
+    watch: &'a Watch,
     has_seen: Mutex<BackupRequest>,
     /// All that was acknowledged before this moment is durable in the backup.
     current_at: Mutex<Option<Instant>>,
@@ -131,7 +131,7 @@ impl Follower<'_> {
             let (batch, asked_at) = self.next_batch(&log.request(copied), &mut turn).await?;
             block_in_place(|| log.append(&batch).and_then(|()| log.check_is_in_place()))?;
             *self.has_seen.lock() = log.has_seen(self.name);
-            if batch.is_current {
+            if batch.is_current && self.watch.sound_at().is_some() {
                 let before = self.current_at.lock().replace(asked_at);
                 if before.is_none_or(|at| at.elapsed() > LONG_LAG) {
                     // A reader that has gone is no reason to let the backup fall behind.
