@@ -7,7 +7,7 @@ use forkwood_cluster::layout::HOLDERS_FILE;
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_control::FirstHolders;
 use forkwood_server::ServerConfig;
-use forkwood_store::{Inspected, Options, Store};
+use forkwood_store::{EXTENTS, Holder, Inspected, Options, Store};
 use forkwood_trees::{Genesis, Seed};
 use rustix::process::geteuid;
 use std::{env::current_exe, os::unix::fs::MetadataExt, path::Path};
@@ -75,7 +75,11 @@ pub fn check_may_serve(dir: &Path) -> Result<()> {
 }
 
 fn check_is_served_by(dir: &Path, user: u32) -> Result<()> {
-    Inspected::servers_user(dir)?.map_or(Ok(()), |owner| check_is_owner(dir, owner, user))
+    // A holder that was restored has nothing else until it is founded.
+    let extents = dir.join(EXTENTS);
+    let of_extents = Holder::exists(&extents).then(|| extents.metadata()).transpose()?;
+    let owner = Inspected::servers_user(dir)?.or(of_extents.map(|it| it.uid()));
+    owner.map_or(Ok(()), |owner| check_is_owner(dir, owner, user))
 }
 
 fn check_is_owner(dir: &Path, owner: u32, user: u32) -> Result<()> {

@@ -43,7 +43,7 @@ impl<'a> Seeding<'a> {
     }
 
     /// Refuses at once a share that would fill the disk of `dir` part of the way through.
-    pub fn check_room(&self, share: &Share, dir: &Path, options: &Options) -> Result<()> {
+    fn check_room(&self, share: &Share, dir: &Path, options: &Options) -> Result<()> {
         let bytes = |&extent: &ExtentId| {
             let (span, size) = (self.map.level.span(extent), self.source.size(extent.tree));
             let leaves = span.end.min(size).saturating_sub(span.start);
@@ -77,8 +77,10 @@ impl<'a> Seeding<'a> {
         let Self { genesis, source, map, .. } = self;
         let seed_extents = || {
             let Some(extents) = &share.extents else { return Ok(()) };
+            options.disk.remove_all(&dir.join(EXTENTS))?;
+            options.disk.create_dir(dir)?;
+            self.check_room(share, dir, options)?;
             let dir = dir.join(EXTENTS);
-            options.disk.remove_all(&dir)?;
             let (extents, options) = ((map.level, extents), Options::default());
             let Some(gatherer) = self.gatherer else {
                 return Holder::seed(&dir, genesis, extents, source, &options, progress).map(drop);
@@ -100,4 +102,24 @@ impl<'a> Seeding<'a> {
             }
         })
     }
+}
+
+#[test]
+fn what_a_cut_seeding_has_left_counts_as_room() {
+    let dir = tempfile::tempdir().unwrap();
+    let member =
+        |id, role| Member { id: forkwood_trees::ServerId(id), address: format!("h:{id}"), role };
+    let members = [member(1, Role::Voter), member(2, Role::Holder)];
+    let dealing =
+        crate::Dealing { parts: 1, copies: Some(1), zones: None, extent_level: <_>::default() };
+    let (genesis, first) = (Genesis::default(), dealing.deal(&members).unwrap());
+    let seeding = Seeding::new(&genesis, 2, Seeded::new(&genesis).unwrap(), &first).unwrap();
+    let share = seeding.share_of(&members[1]);
+    seeding.create(&share, (dir.path(), &Options::default()), &|_| ()).unwrap();
+
+    let simulator = forkwood_disk::Simulator::new(dir.path()).unwrap();
+    simulator.set_capacity(simulator.used_bytes());
+    let full = Options { disk: simulator.disk(), ..Options::default() };
+    assert!(seeding.check_room(&share, dir.path(), &full).is_err());
+    seeding.create(&share, (dir.path(), &full), &|_| ()).unwrap();
 }

@@ -2,6 +2,7 @@
 
 use crate::LocalStore;
 use crate::copies::{Entry, ExtentCopy, Standing};
+use crate::cut_fold::leaves_of;
 use crate::{Holder, Inner};
 use bytes::Bytes;
 use forkwood_sched as sched;
@@ -9,7 +10,7 @@ use forkwood_state::base::damage::Suspect;
 use forkwood_state::base::layout::Layout;
 use forkwood_state::base::{Cut, Record};
 use forkwood_state::piece::{Content, Piece, Tier};
-use forkwood_state::record::{Group, group_leaves};
+use forkwood_state::record::Group;
 use forkwood_transfer::donors::Holdings;
 use forkwood_transfer::peers::{Request, decode, encode};
 use forkwood_transfer::slice::Crown;
@@ -90,8 +91,14 @@ impl Inner {
     fn lend(&self, piece: Piece, block: BlockNumber) -> Result<Bytes> {
         let _no_fold = self.folding.read();
         let copy = self.lendable(piece)?;
-        let content = self.content(&copy, piece).filter(|it| it.block >= block);
-        let content = content.filter(|_| !copy.folding().is_under_way());
+        let content = match copy.folding().is_under_way() {
+            true => self
+                .finished(&copy)
+                .filter(|it| it.coming.is_some())
+                .and_then(|it| it.content(piece)),
+            false => self.content(&copy, piece),
+        };
+        let content = content.filter(|it| it.block >= block);
         let late = || Code::Unavailable.because(format!("it has yet to fold {piece} to {block}"));
         Ok(encode(&content.ok_or_else(late)?.pack(self.here.layouts[piece.tree.at()].kind)))
     }
@@ -139,8 +146,4 @@ impl Inner {
         let found = copy.part.with_record(layout, record, read);
         found.map_err(|error| self.here.damaged_record(layout.tree, record, error)).ok()
     }
-}
-
-pub(crate) fn leaves_of(layout: &Layout) -> impl Fn(Group) -> Vec<Leaf> {
-    |group| (0..group_leaves(layout.kind) as u64).map(|at| group.leaf(at)).collect()
 }

@@ -21,6 +21,7 @@ mod admitting;
 mod answering;
 mod backing_up;
 mod copies;
+mod cut_fold;
 mod files;
 mod folding;
 mod following;
@@ -79,6 +80,8 @@ struct Inner {
     busy: Mutex<BTreeSet<ExtentId>>,
     /// Held by whoever changes a complete extent or an index, with the fold that is unfinished.
     work: Mutex<Option<Journal>>,
+    /// What was in `work`, if the holder is open only for reading.
+    cut_fold: std::sync::OnceLock<cut_fold::CutFold>,
     /// Written while a fold runs. A holder has no layers to read around one, so lending waits.
     folding: RwLock<()>,
     link: OnceLock<Link>,

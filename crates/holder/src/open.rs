@@ -27,7 +27,11 @@ impl Holder {
         let (inner, faults) = Inner::open(dir, options)?;
         faults.iter().for_each(|fault| tracing::warn!("{}", fault.message));
         let (inner, mut threads) = (Arc::new(inner), Threads::default());
-        if !inner.options.disk.is_read_only() {
+        if inner.options.disk.is_read_only() {
+            if let Err(error) = inner.read_cut_fold() {
+                tracing::warn!(%error, "the fold that was cut short cannot be read");
+            }
+        } else {
             // A full disk must not keep it from serving what it has.
             if let Err(error) = inner.recover() {
                 tracing::warn!(%error, "what was cut short could not be finished yet");
@@ -59,6 +63,7 @@ impl Inner {
             entries: Default::default(),
             busy: Default::default(),
             work: Default::default(),
+            cut_fold: Default::default(),
             folding: Default::default(),
             link: Default::default(),
             last_server: Default::default(),

@@ -1,21 +1,16 @@
 //! Checking a stopped holder: every hash against its crowns' roots, and its indexes both ways.
 
-use crate::answering::leaves_of;
-use crate::copies::ExtentCopy;
+use crate::cut_fold::Finished;
 use crate::{Holder, Inner};
 use forkwood_disk::Disk;
 use forkwood_state::base::layout::{STRIPE_LEVEL, groups_of};
 use forkwood_state::base::parts::PartSet;
 use forkwood_state::keys::Leaves;
-use forkwood_state::layer::Layer;
 use forkwood_state::options::Options;
 use forkwood_state::piece::Piece;
-use forkwood_state::record::{Group, Record, group_level};
+use forkwood_state::record::{Record, group_level};
 use forkwood_state::verify::first_unindexed;
-use forkwood_transfer::slice::Crown;
-use forkwood_trees::{
-    BlockNumber, Code, ExtentId, Field, Leaf, LeafIndex, Result, TreeId, TreeState,
-};
+use forkwood_trees::{BlockNumber, Code, ExtentId, Field, LeafIndex, Result, TreeId, TreeState};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -33,15 +28,6 @@ pub struct VerifiedHolder {
     pub unfinished: Vec<ExtentId>,
 }
 
-/// A copy as it is once any fold that is under way has been finished.
-struct Finished<'a> {
-    inner: &'a Inner,
-    copy: &'a ExtentCopy,
-    crown: &'a Crown,
-    /// The layer of that fold, and the positions of its groups in this tree.
-    coming: Option<(&'a Layer, Vec<u64>)>,
-}
-
 /// The leaves that one tree's index covers.
 struct Indexed<'a>(&'a Inner, TreeId, &'a PartSet, &'a BTreeMap<ExtentId, Finished<'a>>);
 
@@ -52,18 +38,11 @@ impl Holder {
         let options = Options { disk: Disk::read_only(), ..Options::for_memory(0) };
         let (inner, faults) = &Inner::open(dir, options)?;
         faults.first().cloned().map_or(Ok(()), Err)?;
-        let (journal, copies) = (inner.work.lock().take(), inner.copies(|_| true));
-        let layer = journal.as_ref().map(|journal| journal.layer()).transpose()?;
-        let mut all = BTreeMap::new();
+        inner.read_cut_fold()?;
+        let (copies, mut all) = (inner.copies(|_| true), BTreeMap::new());
         for copy in &copies {
-            let next = journal.as_ref().and_then(|journal| journal.crown_for(copy));
-            let coming = layer.as_ref().filter(|_| next.is_some());
-            let coming = coming.map(|it| it.positions(copy.extent.tree).map(|groups| (it, groups)));
-            if let Some(crown) = next.or(copy.crown.as_deref()) {
-                all.insert(
-                    copy.extent,
-                    Finished { inner, copy, crown, coming: coming.transpose()? },
-                );
+            if let Some(finished) = inner.finished(copy) {
+                all.insert(copy.extent, finished);
             } else if copy.part.manifest().state.is_some() && !copy.folding().is_under_way() {
                 let why =
                     format!("the file of crowns and {} are from different moments", copy.extent);
@@ -94,19 +73,6 @@ impl Holder {
 }
 
 impl Finished<'_> {
-    fn group(&self, position: u64) -> Option<Vec<Leaf>> {
-        let layout = &self.inner.here.layouts[self.copy.extent.tree.at()];
-        if let Some((layer, positions)) = &self.coming
-            && let Ok(ordinal) = positions.binary_search(&position)
-        {
-            return layer.group(layout.tree, ordinal as u32, position).ok().map(leaves_of(layout));
-        }
-        match Record::Group(position).is_stored(layout.kind, self.copy.part.size(layout.tree)) {
-            true => self.inner.stored_group(self.copy, layout, position),
-            false => Some(leaves_of(layout)(Group::empty(layout.kind))),
-        }
-    }
-
     /// Returns the number of its leaves.
     fn verify_stripe(&self, stripe: u64) -> Result<u64> {
         let Self { inner, copy, crown, .. } = *self;
@@ -114,8 +80,8 @@ impl Finished<'_> {
         let (layout, piece) = (&here.layouts[tree.at()], Piece::stripe(tree, stripe));
         let fault =
             |what: String| Code::Corrupt.because(format!("{}, {piece}: {what}", copy.extent));
-        let content = inner.content_under(copy, crown, piece, |position| self.group(position));
-        let proved = content.and_then(|content| content.prove(&here.hashers[tree.at()]));
+        let proved =
+            self.content(piece).and_then(|content| content.prove(&here.hashers[tree.at()]));
         let wrong = || fault(format!("its leaves do not give the root of block {}", crown.block));
         let proved = proved.ok_or_else(wrong)?;
 

@@ -31,6 +31,7 @@ impl Args {
         if Store::exists(&config.data_dir) {
             forkwood_access::setup::check_is_this_users(&config.data_dir)?;
         }
+        forkwood_access::setup::check_may_serve(&config.data_dir)?;
         let beside_config = || self.config.with_file_name(layout::GENESIS_FILE);
         let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
         let (id, dir) = (config.id, config.data_dir.display());
@@ -61,7 +62,6 @@ impl Args {
             }
             let seeding = Seeding::new(&genesis, history_blocks, source, &first)?.with(gatherer);
             let share = seeding.share_of(member);
-            seeding.check_room(&share, &config.data_dir, options)?;
             seeding.create(&share, (&config.data_dir, options), &progress)
         };
         // A restored or imported store is founded as it is.

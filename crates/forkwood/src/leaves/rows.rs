@@ -49,11 +49,27 @@ impl LineParser {
         let (result, _, _, count) =
             self.reader.read_record(&self.line, &mut self.unquoted, &mut self.ends);
         ensure!(result == ReadRecordResult::Record, "a quote is not closed; a row takes one line");
+        ensure!(!has_text_after_a_quote(line), "a cell goes on after its closing quote");
         let mut start = 0;
         let cell = |&end: &usize| {
             let bytes = &self.unquoted[std::mem::replace(&mut start, end)..end];
             Ok(str::from_utf8(bytes).context("it is not UTF-8")?.trim())
         };
         self.ends[..count].iter().map(cell).collect()
+    }
+}
+
+/// The parser would join that to the cell. The line's quotes must all be closed.
+fn has_text_after_a_quote(line: &[u8]) -> bool {
+    let mut outside = line.split(|byte| *byte == b'"').step_by(2).skip(1);
+    outside.any(|text| text.trim_ascii_start().first().is_some_and(|byte| *byte != b','))
+}
+
+#[test]
+fn only_a_comma_may_follow_a_closing_quote() {
+    let cells = |line: &str| LineParser::default().cells(line.as_bytes()).map(|it| it.join("|"));
+    assert_eq!(cells(r#""0x1" ,"a""b",3,"4" "#).unwrap(), r#"0x1|a"b|3|4"#);
+    for line in [r#""0x1"2"#, r#"1,"0x1" 2,3"#, r#"""value"#] {
+        assert!(cells(line).is_err(), "{line}");
     }
 }

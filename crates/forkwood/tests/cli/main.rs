@@ -42,6 +42,7 @@ mod padding;
 mod questions;
 mod readiness;
 mod restored_voter;
+mod restores_while_rolling;
 mod restoring_from_several;
 mod restoring_holders;
 mod retired_keys;

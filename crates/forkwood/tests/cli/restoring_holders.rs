@@ -1,5 +1,6 @@
 //! A base on holders is backed up and archived, restored onto holders, and outlives its voters.
 
+use crate::followed_backup::Running;
 use crate::spread::answers;
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use crate::survivors::kill_after;
@@ -320,6 +321,43 @@ fn a_holder_that_is_founded_with_another_size_of_extents_counts_for_no_copy() {
     servers[2] = shell.serve("new/node-3");
     shell.ok(&format!("admin set dead_after_ms=20000 {NEW}"));
     eventually("it has fetched a copy", is_counted);
+}
+
+#[test]
+fn a_holder_that_has_stopped_in_a_fold_is_restored_from() {
+    // Nothing can be written in the place of such a file. So the fold stops after some trees, or
+    // just before its end.
+    for blocked in ["keys/1/manifest", "crowns"] {
+        let shell = Shell::with_cluster(
+            "--voters 1 --holders 1 --copies 1 --leaves 20000 --history-blocks 2",
+        );
+        shell.sh("c/node-2/data/extents", &format!("mkdir -p {blocked}.tmp/in-the-way"));
+        shell.commit_blocks(CLUSTER, 1..=12);
+        eventually("the fold fails", || shell.read("c/node-2/log").contains(blocked));
+        let expected = answers(&shell, CLUSTER);
+        shell.ok("cluster down --dir c");
+        shell.sh("c/node-2/data/extents", &format!("test -f folding && rm -r {blocked}.tmp"));
+        shell.ok("restore --from c/node-1/data c/node-2/data --data d");
+        shell.ok("verify --data d");
+        assert_eq!(answers(&shell, "--data d"), expected, "{blocked}");
+    }
+}
+
+#[test]
+fn root_founds_no_holder_and_follows_no_backup_of_another_user() {
+    let shell = Shell::with_cluster("--voters 1");
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    init(&shell, "new", 1, 1, "--copies 1");
+    shell.ok(&restore("b", "new", 2));
+    if rustix::process::geteuid().is_root() {
+        shell.sh("", "chown -R 54321 b new/node-2/data");
+        shell.fails("found --config new/node-2/server.toml", &["belongs to user 54321"]);
+        let follow = format!("backup {CLUSTER} --to b --follow");
+        let (is_fine, said) = Running::start(&shell, &follow).end();
+        assert!(!is_fine && said.contains("belongs to user 54321"), "{said}");
+        shell.sh("", "chown -R 0 new/node-2/data");
+    }
+    shell.ok("found --config new/node-2/server.toml");
 }
 
 #[test]

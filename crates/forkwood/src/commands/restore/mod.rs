@@ -107,7 +107,6 @@ async fn restore(
         version.is_none_or(|version| own <= version),
         "it is at version {own}, and --from is from before that was raised; move it aside"
     );
-    raise_version(&claim.disk, &target.dir, version.unwrap_or_default())?;
     let scratch = claim.scratch()?;
     // Every founder must get the same, so a kept holder counts only if all hosts read it.
     let named = kept.as_ref().filter(|_| is_a_source);
@@ -129,6 +128,8 @@ async fn restore(
         ),
         (Some(_), None) => bail!("it has extents, and is not to be a holder"),
     };
+    // Nothing takes this back beside kept extents, so it waits until they are known to be the sources'.
+    raise_version(&claim.disk, &target.dir, version.unwrap_or_default())?;
 
     let has_share = target.holder().is_some() && kept.is_none() && donors.may_have_leaves();
     let mut left_out = Stock::default();

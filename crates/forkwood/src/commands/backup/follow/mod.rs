@@ -41,6 +41,7 @@ pub async fn follow(cluster: &ClusterArg, client: &Client, dir: &Path, name: &st
     let (found, shown) = (claim.inspect()?, dir.display());
     found.check_has_store()?;
     ensure!(!found.is_a_servers(), "{shown} belongs to a server, and is no backup");
+    forkwood_access::setup::check_may_serve(dir)?;
     ensure!(!Store::needs_upgrade(dir), "{shown} is of an earlier release; begin a new backup");
     let (store, manifest) = (Store::open_as_donor(dir, reading)?, Manifest::read(dir)?);
     ensure!(
