@@ -41,7 +41,8 @@ impl Args {
             ))?;
         }
         output::line(
-            "Not checked: the padding and the gaps in the trees' files, which nothing reads.",
+            "Not checked: the bytes of the base that no block is read from. Those are padding, gaps, \
+             and records that a layer has replaced.",
         )
     }
 }
