@@ -8,4 +8,4 @@
 
 **Fix.** Seeding measures it after that.
 
-**Test.** `seeding::what_a_cut_seeding_has_left_counts_as_room`, in the crate `cluster`.
+**Test.** `cli::seeding::what_a_cut_seeding_has_left_counts_as_room`.

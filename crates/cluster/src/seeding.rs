@@ -103,23 +103,3 @@ impl<'a> Seeding<'a> {
         })
     }
 }
-
-#[test]
-fn what_a_cut_seeding_has_left_counts_as_room() {
-    let dir = tempfile::tempdir().unwrap();
-    let member =
-        |id, role| Member { id: forkwood_trees::ServerId(id), address: format!("h:{id}"), role };
-    let members = [member(1, Role::Voter), member(2, Role::Holder)];
-    let dealing =
-        crate::Dealing { parts: 1, copies: Some(1), zones: None, extent_level: <_>::default() };
-    let (genesis, first) = (Genesis::default(), dealing.deal(&members).unwrap());
-    let seeding = Seeding::new(&genesis, 2, Seeded::new(&genesis).unwrap(), &first).unwrap();
-    let share = seeding.share_of(&members[1]);
-    seeding.create(&share, (dir.path(), &Options::default()), &|_| ()).unwrap();
-
-    let simulator = forkwood_disk::Simulator::new(dir.path()).unwrap();
-    simulator.set_capacity(simulator.used_bytes());
-    let full = Options { disk: simulator.disk(), ..Options::default() };
-    assert!(seeding.check_room(&share, dir.path(), &full).is_err());
-    seeding.create(&share, (dir.path(), &full), &|_| ()).unwrap();
-}

@@ -2,6 +2,11 @@
 
 use crate::spread::answers;
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
+use forkwood_cluster::{Dealing, Seeding};
+use forkwood_disk::Simulator;
+use forkwood_server::{Member, Role};
+use forkwood_store::{Options, load::Seeded};
+use forkwood_trees::{Genesis, ServerId};
 use std::process::Child;
 
 fn ended(child: Child) -> (bool, String) {
@@ -78,4 +83,26 @@ fn a_state_that_does_not_fit_is_refused_with_what_would() {
     // Each would get 22 TB.
     shell.ok(&init("vast", 3, "--gather-at v:1").replace("20000000000", "200000000000"));
     shell.fails("found --config vast/node-2/server.toml", &["MB free", "--holder-disk"]);
+}
+
+#[test]
+fn what_a_cut_seeding_has_left_counts_as_room() {
+    let dir = tempfile::tempdir().unwrap();
+    let member = |id, role| Member { id: ServerId(id), address: format!("h:{id}"), role };
+    let members = [member(1, Role::Voter), member(2, Role::Holder)];
+    let dealing = Dealing { parts: 1, copies: Some(1), zones: None, extent_level: <_>::default() };
+    let (genesis, first) = (Genesis::default(), dealing.deal(&members).unwrap());
+    let seeding = Seeding::new(&genesis, 2, Seeded::new(&genesis).unwrap(), &first).unwrap();
+    let share = seeding.share_of(&members[1]);
+    let create = |disk| {
+        seeding.create(&share, (dir.path(), &Options { disk, ..Options::default() }), &|_| ())
+    };
+    let simulator = Simulator::new(dir.path()).unwrap();
+    simulator.set_capacity(0);
+    assert!(create(simulator.disk()).unwrap_err().message.contains("MB free"));
+
+    create(<_>::default()).unwrap();
+    let simulator = Simulator::new(dir.path()).unwrap();
+    simulator.set_capacity(simulator.used_bytes());
+    create(simulator.disk()).unwrap();
 }
