@@ -36,3 +36,5 @@ In that first run, `the_leader_stays_while_the_largest_block_…` was killed aft
 `same-as-aztec.test.mjs` twice passed its 300 s under load, which Node.js applies to the whole file. The product had not become slower: on four cores of a busy machine, one run each, it took 78 s with an optimised 0.5.0 and 51 s with 0.6.0. One seed takes 7.6 s with the debug build and 6.9 s with the optimised one.
 
 Its twenty random runs are chains of thousands of round trips. Aztec's server has 40% of their CPU, ours 45% and Node.js 15%. On a busy machine each hop waits for a core, so the file now runs eight at once and not four. Beside eight busy loops on those cores, eight runs then took 60 s and not 93. The limit and the requests are as they were.
+
+It ran out of time once more, at a load of about 400, of which the Rust tests that began with it were the largest part. So that suite now runs after them, beside only the drill. That adds its time, about a minute on an idle machine, to the whole run. The limit is as it was. The new order was only tried with stand-ins for the steps.
