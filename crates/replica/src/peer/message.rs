@@ -138,7 +138,7 @@ pub enum Request {
     HasSeen(LogId),
     /// From a mirror, with the last receipt that this voter gave it: `Option<Receipt>`.
     SwapReceipt(Option<Receipt>),
-    /// From a holder, which refuses these names though its roster lacks them: `()`. The receiver
+    /// From a holder, whose config lists these names though its roster lacks them: `()`. The receiver
     /// refuses them too, and gets them logged.
     Revoke(crate::Revocations),
 }

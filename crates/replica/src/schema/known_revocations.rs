@@ -51,6 +51,8 @@ pub enum Shown {
 #[derive(Clone, Debug, Default)]
 pub struct KnownRevocations {
     pub revoked: Revocations,
+    /// Those of them that its own config has listed in this run.
+    pub listed: Revocations,
     pub past: Past,
     /// Whether it has all that were acknowledged before this run began, and can hear of later ones.
     pub is_caught_up: bool,
@@ -59,6 +61,11 @@ pub struct KnownRevocations {
 impl KnownRevocations {
     pub fn learn(known: &watch::Sender<Self>, revoked: &Revocations) {
         known.send_if_modified(|known| known.revoked.add(revoked));
+    }
+
+    /// [`Self::learn`], for the names in this server's config.
+    pub fn list(known: &watch::Sender<Self>, names: &Revocations) {
+        known.send_if_modified(|known| known.listed.add(names) | known.revoked.add(names));
     }
 
     pub fn inherit(known: &watch::Sender<Self>, past: &Past) {

@@ -27,7 +27,7 @@ pub(super) async fn follow(
         // The config may be on a disk that hangs.
         let listed = listed.clone();
         if let Ok(names) = spawn_blocking(move || listed.current()).await {
-            KnownRevocations::learn(&known, &names);
+            KnownRevocations::list(&known, &names);
         }
         sleep(CHECK_PERIOD).await;
     }

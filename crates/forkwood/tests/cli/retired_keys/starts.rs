@@ -1,6 +1,7 @@
 //! Whom a server serves between its start and the moment when it has the revocations.
 
 use super::{holder_admits, tip_as};
+use crate::old_data::ready_servers;
 use crate::support::{CLUSTER, Shell, eventually, free_addresses};
 use forkwood_client::{Client, ClientConfig};
 use forkwood_server::ServerConfig;
@@ -165,6 +166,42 @@ fn a_holder_that_starts_believes_no_revoked_key_that_calls_itself_the_leader() {
     eventually("the true voter is served", || reads_a_leaf(&sound));
 }
 
+/// The same forger, and a holder that has its leaves from its founding and has never run.
+#[test]
+fn nor_does_one_that_starts_for_the_first_time() {
+    let (shell, [first, follower, holder, late]) = (Shell::new(), free_addresses());
+    let holders = format!("--holders {holder},{late} --copies 2 --leaves 20000");
+    shell.ok(&format!("init --dir c --voters {first} --followers {follower} {holders}"));
+    (1..=4).for_each(|id| drop(shell.ok(&format!("found --config c/node-{id}/server.toml"))));
+    let [voter, removed, holder] = [1, 2, 3].map(|id| shell.serve(&format!("c/node-{id}")));
+    eventually("they serve", || ready_servers(&shell, "c/client.toml") == 3);
+    shell.commit_blocks(CLUSTER, 1..=1);
+    // The voter needs the holder to apply the block, and the follower's answer does not wait for that.
+    eventually("the voter has the block", || {
+        shell.json(&format!("status {CLUSTER} --json"))["servers"][0]["tip"] == 1
+    });
+    end(&shell, "KILL", removed);
+    end(&shell, "KILL", holder);
+    end(&shell, "TERM", voter);
+    let stolen = use_only(&shell, 2);
+    shell.sh("c", "cp -a node-1 forger && cp node-2/node-2.pem forger/node-1.pem");
+    shell.sh("c", "cp node-2/node-2.key forger/node-1.key");
+    shell.write(
+        "c/forger/server.toml",
+        shell.read("c/forger/server.toml").replace(&first, &follower),
+    );
+    let voter = shell.serve("c/node-1");
+    use_only(&shell, 1);
+    eventually("it is back", || shell.output(&format!("tip {CLUSTER}"), b"").status.success());
+    shell.ok(&format!("admin remove 2 --drop-copies {CLUSTER}"));
+    end(&shell, "KILL", voter);
+
+    let _servers = [shell.serve("c/forger"), shell.serve("c/node-4")];
+    assert_is_doubted(&shell, 4, &stolen);
+    let (_voter, sound) = ([shell.serve("c/node-1")], use_only(&shell, 1));
+    eventually("the true voter is served", || reads_a_leaf(&sound));
+}
+
 fn reads_a_leaf(config: &ClientConfig) -> bool {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let config = ClientConfig { retry_ms: 0, ..config.clone() };
@@ -182,6 +219,31 @@ fn assert_is_doubted(shell: &Shell, holder: u64, forger: &ClientConfig) {
         assert!(!reads_a_leaf(forger), "the holder serves a revoked key");
         std::thread::sleep(std::time::Duration::from_secs(1));
     }
+}
+
+/// Without a leader the holder saves the name, and cannot get it logged.
+#[test]
+fn a_holder_passes_on_no_name_that_only_its_disk_has() {
+    let shell = Shell::with_cluster("--voters 3 --holders 1 --copies 1");
+    for name in ["mistaken", "meant"] {
+        shell.ok(&format!("issue client {name} --role reader --dir c --out {name}"));
+    }
+    let (file, config) = ("c/node-4/server.toml", shell.read("c/node-4/server.toml"));
+    kill(&shell, &[2, 3, 4]);
+    shell.write(file, format!("revoked = ['mistaken']\n{config}"));
+    let holder = shell.serve("c/node-4");
+    let mut search = std::process::Command::new("grep");
+    search.args(["-rq", "mistaken"]).arg(shell.path("c/node-4/data"));
+    eventually("the holder has saved it", || search.status().unwrap().success());
+    end(&shell, "KILL", holder);
+
+    shell.write(file, format!("revoked = ['meant']\n{config}"));
+    let _servers = [2, 3, 4].map(|id| shell.serve(&format!("c/node-{id}")));
+    eventually("the second is revoked", || {
+        let said = shell.output(tip_as(&shell, "c", "meant/meant"), b"").stderr;
+        String::from_utf8_lossy(&said).contains("is revoked")
+    });
+    shell.ok(tip_as(&shell, "c", "mistaken/mistaken"));
 }
 
 #[test]

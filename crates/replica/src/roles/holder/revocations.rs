@@ -37,10 +37,11 @@ pub async fn learn_revocations(node: Arc<HolderNode>, voter: ServerId) {
     }
 }
 
-/// A name in this holder's config must bind every server, and only a fork server can log it.
+/// A name in this holder's config must bind every server, and only a fork server can log it. What
+/// else it refuses it may have from a forger, or from a config that has since been corrected.
 pub async fn pass_on_revocations(node: &HolderNode, via: ServerId) -> Result<()> {
-    let known = node.config.revocations.borrow().revoked.clone();
-    let names = node.roster.unlogged(&known);
+    let listed = node.config.revocations.borrow().listed.clone();
+    let names = node.roster.unlogged(&listed);
     if names.is_empty() || node.config.tls.is_none() {
         return Ok(());
     }

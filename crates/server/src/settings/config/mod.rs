@@ -301,9 +301,10 @@ impl ServerConfig {
                 process: <_>::default(),
             }
         });
-        config
-            .revocations
-            .send_modify(|known| known.revoked = self.revoked.iter().cloned().collect());
+        config.revocations.send_modify(|known| {
+            known.listed = self.revoked.iter().cloned().collect();
+            known.revoked = known.listed.clone();
+        });
         config.store = self.store_options();
         let for_peers = self.mirror.as_ref().or(self.tls.as_ref());
         config.tls = for_peers.map(TlsFiles::for_client).transpose()?.map(Into::into);
