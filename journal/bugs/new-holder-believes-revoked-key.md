@@ -8,7 +8,7 @@
 
 **Fix.** A server is wary if it starts with data, in either role. With no saved voters it goes by those of its config. That covers the first start after a founding, a restore and an upgrade alike.
 
-**Test.** `retired_keys::starts::nor_does_one_that_starts_for_the_first_time` failed before. Its first form failed in 3 of 56 crowded runs with the fix: the follower had answered the commit, and the holder was killed before the voter had applied it. To list only the voter in the config did not help, since a client learns the others. It now waits until the voter has the block.
+**Test.** `retired_keys::starts::nor_does_one_that_starts_for_the_first_time` failed before. Its first form failed in 3 of 56 crowded runs with the fix: the follower had answered the commit, and the holder was killed before the voter had applied it. To list only the voter in the config did not help, since a client learns the others. It now waits until the voter has the block. It still failed in 2 of 40, for [a second cause](signal-cuts-an-orphans-stop.md).
 
 **Cost.** A holder of 0.5.0 whose config names only voters that have since been replaced now waits at the upgrade, and says so. It needs a live voter in its `members`.
 

@@ -113,8 +113,12 @@ test('a write that is refused after a miss fails the view', async () => {
   assert.deepEqual(await client.tip(), view.base);
 });
 
-for (const pads of [false, true]) {
-  test(`a match does not hide an empty item that is refused, with aztec_padding ${pads}`, async () => {
+for (const [pads, held] of [
+  [false, 0],
+  [false, 5],
+  [true, 5],
+] as const) {
+  test(`a match does not hide an empty item that is refused, with aztec_padding ${pads} and ${held} in slot 0`, async () => {
     const genesis = join(cluster.dir, 'own.toml');
     const tree = 'name = "map"\nkind = "indexed_map"\nheight = 32\nprefill = 2';
     await writeFile(genesis, `name = "own"\naztec_padding = ${pads}\n[[trees]]\n${tree}\n`);
@@ -123,7 +127,7 @@ for (const pads of [false, true]) {
     const slot = (key: number, value: number): [Buffer, Buffer] => [field(key), field(value)];
     const slots = Array.from({ length: 1000 }, (_, at) => slot(100 + at, 1 + at));
     await using first = await user.fork();
-    await first.write({ map: [slot(0, 5)] });
+    if (held) await first.write({ map: [slot(0, held)] });
     await first.commit();
     await using builder = await user.fork();
     await builder.write({ map: slots });

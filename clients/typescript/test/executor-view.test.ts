@@ -55,13 +55,16 @@ async function compare(
   const steps = [
     get,
     () => Promise.all([get(), get(), get()]),
-    () => {
+    async () => {
       const [slot, value] = [key(), field(random.below(3))];
       const put = () => view.put('public_data', slot, value);
-      if ([slot, value].every((it) => it.equals(field(0))))
+      const write = () => plain.write({ public_data: [[slot, value]] });
+      if ([slot, value].every((it) => it.equals(field(0)))) {
         assert.throws(put, { code: 'invalid_argument' });
-      else put();
-      return plain.write({ public_data: [[slot, value]] });
+        const isClear = (await plainGet(plain, 'public_data', slot))?.equals(field(0));
+        if (!isClear) return assert.rejects(write, { code: 'invalid_argument' });
+      } else put();
+      return write();
     },
     async () => {
       const nullifier = random.below(2) ? key() : random.field();

@@ -54,7 +54,8 @@ impl Args {
         // A disk that hangs may hold this very thread, as when a holder drops its store.
         let limit = config.stop_timeout();
         signals::limit_stop(limit + STOP_GRACE, forkwood_server::unfinished_stop(limit));
-        let signalled = signals::stop_request()?;
+        // It outlives `stop`, or a first signal would cut short a stop that stdin's end has begun.
+        let mut signalled = std::pin::pin!(signals::stop_request()?);
         let _pid_file = config.pid_file.as_deref().map(PidFile::claim).transpose()?;
         let orphaned = async {
             if !self.stop_with_stdin {
@@ -64,7 +65,7 @@ impl Args {
         };
         let stop = async {
             tokio::select! {
-                () = signalled => {}
+                () = &mut signalled => {}
                 () = orphaned => {}
             }
         };

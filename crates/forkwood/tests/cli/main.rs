@@ -38,6 +38,7 @@ mod nameless_certificates;
 mod old_data;
 mod one_off;
 mod operating_holders;
+mod orphans;
 mod padding;
 mod questions;
 mod readiness;

@@ -229,7 +229,8 @@ fn a_holder_passes_on_no_name_that_only_its_disk_has() {
         shell.ok(&format!("issue client {name} --role reader --dir c --out {name}"));
     }
     let (file, config) = ("c/node-4/server.toml", shell.read("c/node-4/server.toml"));
-    kill(&shell, &[2, 3, 4]);
+    kill(&shell, &[1, 2, 3, 4]);
+    let _lone = [shell.serve("c/node-1")];
     shell.write(file, format!("revoked = ['mistaken']\n{config}"));
     let holder = shell.serve("c/node-4");
     let mut search = std::process::Command::new("grep");
