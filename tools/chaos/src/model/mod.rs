@@ -81,6 +81,12 @@ impl View {
         let answer = match op {
             Op::Read(_) => return Err(Code::InvalidArgument),
             Op::Write(write) => {
+                for (at, tree) in trees.iter().enumerate() {
+                    let lists = write.trees.iter().filter(|(its, _)| its.at() == at);
+                    if tree.clears_slot_zero(lists.flat_map(|(_, items)| items)) {
+                        return Err(Code::InvalidArgument);
+                    }
+                }
                 for (tree, items) in &write.trees {
                     trees.get_mut(tree.at()).ok_or(Code::InvalidArgument)?.write(items)?;
                 }
@@ -88,6 +94,9 @@ impl View {
             }
             Op::Insert { tree, items, witness } => {
                 let tree = trees.get_mut(tree.at()).ok_or(Code::InvalidArgument)?;
+                if tree.clears_slot_zero(items) {
+                    return Err(Code::InvalidArgument);
+                }
                 match *witness {
                     WitnessKind::Sequential => Answer::Sequential(tree.insert_sequential(items)?),
                     WitnessKind::UncheckedBatch { .. } | WitnessKind::UnmarkedBatch { .. } => {

@@ -70,6 +70,14 @@ impl Tree {
         (ancestor.steps.len()..self.steps.len()).map(|at| self.steps[at]).collect()
     }
 
+    /// Whether `items` would set a map's slot 0 back to 0, which is refused.
+    pub fn clears_slot_zero<'a>(&self, items: impl IntoIterator<Item = &'a Item>) -> bool {
+        let values = items.into_iter().filter(|item| item.key.is_zero()).map(|item| item.value);
+        let values = [self.merkle.leaf(0).value].into_iter().chain(values);
+        self.kind() == TreeKind::IndexedMap
+            && values.skip_while(|value| value.is_zero()).any(|value| value.is_zero())
+    }
+
     pub fn write(&mut self, items: &[Item]) -> Result<(), Code> {
         for &item in items {
             let leaf = match self.kind() {
