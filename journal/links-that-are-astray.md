@@ -21,4 +21,4 @@ That a stored link always equals the one worked out now, up to folding. A link m
 
 ## Cost
 
-No format changes. A start reads the maps' links of the whole window. A read has one more record for each link that it follows into another layer; most reads start at the latest writer, and follow none.
+No format changes. A start reads the maps' links of the whole window: 0.10 to 0.13 s for 31 layers of 8,000 transfers (700 MB, in the page cache, three servers on three busy cores). A cold disk was not timed. A read has one more record for each link that it follows into another layer; most reads start at the latest writer, and follow none.

@@ -20,6 +20,6 @@ So a block is hashed twice again, but the second time in shares on all servers, 
 | Receivers hash what they get, as in 0.5.0 | On paper. 400,000 hashes in series on each server, and it leaves the layers of servers without validators open |
 | The checkers vouch for digests of what the origin sends | On paper. The verdict would wait for 27 MB to leave the origin |
 
-**What stands.** A flip in a server's own memory can still spoil that server's own answers. The layer of a block that was never published is made by one server, and others pull it on its digest, as in every release.
+**What stands.** A flip in a server's own memory can still spoil that server's own answers. A block whose shares are not dealt is [hashed again where it commits](layer-rests-on-one-hashing.md).
 
 **Tests.** The three of `faults::extents::flips` in the store change a byte and give it a sound checksum. All failed before, with a wrong value, a wrong root and a wrong layer. `proof::tests` in `forks` changes each border, the root and some leaves of a claim.

@@ -12,7 +12,7 @@ use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeKind, TreeStat
 use futures::future::{FutureExt, OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -34,6 +34,8 @@ pub struct Draft {
     /// Whether the body is known to be proved. If not, it rests on this server's disk, and counts
     /// only if a proved one has its digest.
     pub is_proved: bool,
+    /// Whether its bytes have been hashed to its roots, apart from the hashing that made them.
+    pub(crate) is_confirmed: AtomicBool,
     pub staged: Mutex<Option<Staged>>,
 }
 
@@ -49,7 +51,8 @@ impl Draft {
         let groups = bodies.iter().map(|body| body.positions.len()).sum();
         let finish = || {
             let digest = LayerDigest::of_bodies(&bodies);
-            Self { bodies, digest, is_proved: false, staged: Mutex::default() }
+            let (is_confirmed, staged) = Default::default();
+            Self { bodies, digest, is_proved: false, is_confirmed, staged }
         };
         sched::run_by_cost(groups, finish).await
     }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use forkwood_sched::{Background, Share, TimeSlice, idle_cores};
 use forkwood_state::base::fetched::Retained;
 use forkwood_trees::{Answer, Code, MAX_PROPOSAL_DEPTH, Op, Read, Result, TreeState};
+use futures::{FutureExt, TryFutureExt};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -381,12 +382,22 @@ impl State {
             && let Some(draft) = started.wait().await
             && draft.is_proved
         {
+            // One that was run here for a peer's publication has been hashed only once.
+            if self.publications.has_peers() {
+                let proofs = self.view.cursors.iter().map(Cursor::proved).collect();
+                let confirmed = Box::pin(self.view.confirm(&draft, proofs)).await;
+                confirmed.inspect_err(|_| self.view.block.forest.drafts.forget(&[started]))?;
+            }
             return Ok((trees, draft));
         }
         self.view.check_not_revoked()?;
         let trees = self.view.roots().await?;
         let (view, states) = (self.view.clone(), trees.clone());
-        let job = Background::start(None, async move { view.prove(&states).await.map(Arc::new) });
+        let proving = match self.publications.has_peers() {
+            true => async move { view.prove_and_confirm(&states).await }.boxed(),
+            false => async move { view.prove(&states).await }.boxed(),
+        };
+        let job = Background::start(None, proving.map_ok(Arc::new));
         let (block, states) = (&self.view.block, trees.clone());
         let weight = Weight::of(self.view.bytes());
         let drafting =

@@ -5,11 +5,13 @@ use super::{Claim, shares};
 use crate::adopt::TreeChange;
 use crate::block::{Block, MultiProof};
 use crate::digests::Digests;
+use crate::drafts::Draft;
 use crate::testing::TestChain;
 use crate::view::View;
+use forkwood_state::layer::write::TreeBody;
 use forkwood_state::options::Options;
-use forkwood_state::record::NodeAt;
-use forkwood_trees::{Field, Item, TreeId, Write};
+use forkwood_state::record::{self, NodeAt, group_leaves, leaf_bytes};
+use forkwood_trees::{Code, Field, Item, TreeId, TreeKind, TreeState, Write};
 use std::sync::Arc;
 
 const TREE: TreeId = TreeId::PUBLIC_DATA;
@@ -176,5 +178,84 @@ async fn a_claim_with_any_leaf_border_or_root_changed_is_refused() {
             claim.leaves[at].1.key = wrong;
             assert!(!holds(&claim, state).await);
         }
+    }
+}
+
+/// A view with a block's writes on top of a block that has leaves, and its roots.
+async fn written(blocks: &Siblings) -> (View, Vec<TreeState>) {
+    let mut view = blocks.block(|slot| slot).await;
+    view.write(&set([(20, 1), (105, 2), (390, 3)]).into()).await.unwrap();
+    let roots = view.roots().await.unwrap();
+    (view, roots)
+}
+
+#[tokio::test]
+async fn a_root_that_the_layer_does_not_hash_to_is_never_confirmed() {
+    let blocks = Siblings::new();
+    let (view, mut roots) = written(&blocks).await;
+    view.clone().prove_and_confirm(&roots).await.unwrap();
+    roots[TREE.at()].root = 1.into();
+    let refusal = view.clone().prove_and_confirm(&roots).await.map(drop).unwrap_err();
+    assert_eq!(refusal.code, Code::Corrupt);
+    assert!(view.revoked().is_some());
+}
+
+#[tokio::test]
+async fn a_bit_that_flips_in_any_record_before_its_checksum_is_found_by_the_second_hashing() {
+    let (blocks, kind) = (Siblings::new(), TreeKind::IndexedMap);
+    let (view, roots) = written(&blocks).await;
+    let bodies = view.clone().prove(&roots).await.unwrap().bodies;
+    let (body, tree) = (&bodies[TREE.at()], TreeId(0));
+    let layer = body.to_layer().unwrap();
+    let groups = Vec::from_iter(layer.groups(tree).flatten().map(|it| it.1.to_portable()));
+    let nodes = Vec::from_iter(layer.nodes(tree).flatten().map(|it| record::field(it.1.bytes)));
+    let in_groups = groups.len() * group_leaves(kind) * leaf_bytes(kind) / 8;
+    let in_keys = layer.key_count(tree);
+    // The last changes nothing.
+    for flip in 0..=in_groups + nodes.len() + in_keys {
+        let (mut groups, mut nodes, mut keys) =
+            (groups.clone(), nodes.clone(), layer.keys(tree).unwrap());
+        if flip < in_groups {
+            let (group, word) = (flip % groups.len(), flip / groups.len());
+            groups[group][8 * word + 7] ^= 1;
+            record::seal_group(body.positions[group], &mut groups[group]);
+        } else if let Some(node) = nodes.get_mut(flip - in_groups) {
+            *node = 1.into();
+        } else if let Some(key) = keys.get_mut(flip - in_groups - nodes.len()) {
+            key.0 = 1.into();
+        }
+        let mut nodes = nodes.into_iter();
+        let rows = |rows: &[Vec<u64>]| {
+            rows.iter().map(|row| nodes.by_ref().take(row.len()).collect()).collect()
+        };
+        let ((size, state), groups) = (body.transition(), vec![groups.concat().into()]);
+        let mut bodies = bodies.clone();
+        bodies[TREE.at()] =
+            TreeBody::new(kind, size, state, body.positions.clone(), groups, rows, keys);
+        let draft = Draft::new(bodies).await;
+        let is_sound = draft.digest == view.draft(&roots).await.unwrap().digest;
+        let confirmed = view.confirm(&draft, vec![None; roots.len()]).await;
+        assert_eq!(confirmed.is_ok(), is_sound, "flip {flip}");
+    }
+}
+
+#[tokio::test]
+async fn no_fork_is_given_a_root_that_differs_from_the_published_one_before_that_is_settled() {
+    for is_vouched in [false, true] {
+        let blocks = Siblings::new();
+        let (builder, roots) = written(&blocks).await;
+        let block = &builder.block;
+        let end = builder.cursors[TREE.at()].copy_to_publish(block).await;
+        if is_vouched {
+            end.vouch_for(1.into())
+        } else {
+            end.announce_root(1.into())
+        }
+        let mut validator = builder.clone();
+        validator.cursors[TREE.at()] = end.clone();
+        let found = validator.roots().await.map_err(|error| error.code);
+        assert_eq!(found, if is_vouched { Err(Code::Corrupt) } else { Ok(roots) });
+        assert_eq!(end.proved().is_some(), !is_vouched);
+        assert_eq!(validator.revoked().is_some(), is_vouched);
     }
 }

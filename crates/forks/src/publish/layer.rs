@@ -167,7 +167,7 @@ pub(super) async fn fetch_layer(
         receiving.inspect(|_| timing.ended(Step::LayerFetched))
     )?;
     timing.ended(Step::LayerStaged);
-    Ok(Arc::new(Draft { is_proved: true, ..draft }))
+    Ok(Arc::new(Draft { is_proved: true, is_confirmed: true.into(), ..draft }))
 }
 
 /// Returns as soon as the tree has all its groups.

@@ -182,6 +182,11 @@ impl Publications {
         self.link.get_or_init(|| (me, link.clone()));
     }
 
+    /// Whether other stores may take a layer from this one on its digest.
+    pub(crate) fn has_peers(&self) -> bool {
+        self.link.get().is_some()
+    }
+
     /// Starts the proving and running of a publication whose base `view` is at.
     ///
     /// Validators and the commit will need the first one on each tip, so it does not wait for idle

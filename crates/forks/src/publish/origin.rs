@@ -76,6 +76,7 @@ impl Publications {
             timing: timing.clone(),
             earlier,
             shares: claims.map(|claims| Arc::new(Shares::new(block, claims, &trees, &share))),
+            has_peers: self.has_peers(),
             ends: watch::Sender::default(),
             frame: watch::Sender::default(),
         };

@@ -8,8 +8,7 @@ use super::timing::{Step, Timing};
 use super::{Announcement, Content, Encoded, gone, opening};
 use crate::adopt::TreeChange;
 use crate::drafts::Draft;
-use crate::proof::{Touched, prove_trail};
-use crate::trail::Cursor;
+use crate::trail::{Cursor, Touched, prove_trail};
 use crate::view::View;
 use forkwood_sched::{self as sched, Share};
 use forkwood_trees::{Error, Result, TreeId};
@@ -29,6 +28,7 @@ pub(super) struct Proving {
     pub earlier: Option<Earlier>,
     /// `None` if the block is proved here alone.
     pub shares: Option<Arc<Shares>>,
+    pub has_peers: bool,
     /// Those of the published copy.
     pub ends: Promise<Vec<Cursor>>,
     pub frame: Promise<Arc<Supply>>,
@@ -97,7 +97,11 @@ impl Proving {
         };
         let staging = staging.inspect(|_| self.timing.ended(Step::LayerStaged));
         let ((), draft) = futures::try_join!(checking, staging)?;
-        Ok(Arc::new(Draft { is_proved: true, ..draft }))
+        let draft = Draft { is_proved: true, is_confirmed: shares.is_some().into(), ..draft };
+        if self.has_peers {
+            copy.confirm(&draft, copy.cursors.iter().map(Cursor::proved).collect()).await?;
+        }
+        Ok(Arc::new(draft))
     }
 
     /// What other servers can fetch. Each is made when it is first asked for, and with a whole base

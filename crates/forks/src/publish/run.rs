@@ -11,7 +11,6 @@ use crate::block::Groups;
 use crate::digests::Digests;
 use crate::drafts::Draft;
 use crate::forest::coming_leaves::{LowLeaves, fingerprints};
-use crate::proof::prove_trail;
 use crate::trail::{Cursor, StepList, TrailedBlock};
 use crate::view::{View, decode_steps};
 use forkwood_sched as sched;
@@ -259,22 +258,18 @@ impl TreeRun {
         let unhashed = end.clone();
         let old =
             async { block.read_groups(self.tree, unhashed.touched_groups(block).await).await };
-        let hashing =
-            async { self.check_root_on_own_base(&mut end).await.map(|()| self.finish(&end)) };
+        let hashing = async { self.check_root(&mut end).await.map(|()| self.finish(&end)) };
         let (hashed, old) = futures::join!(hashing, old);
         hashed?;
         Ok((end, old?))
     }
 
-    /// If the root differs, a proof tells whether this disk is to blame. All the block's forks here
-    /// are then lost, whether they followed or not.
-    async fn check_root_on_own_base(&self, end: &mut Cursor) -> Result<()> {
-        let block = &self.block;
-        if end.state(block).await? != self.state {
-            prove_trail(block, end, end.read_touched(block, None).await?).await?;
-            return Err(unsound("steps that do not give its root"));
+    /// If the root differs, hashing it has this server's disk proved or disproved.
+    async fn check_root(&self, end: &mut Cursor) -> Result<()> {
+        match end.state(&self.block).await? == self.state {
+            true => Ok(()),
+            false => Err(unsound("steps that do not give its root")),
         }
-        Ok(())
     }
 
     /// [`TreeRun::on_own_base`] from groups and siblings that other servers have proved.
@@ -289,9 +284,7 @@ impl TreeRun {
             return Err(unsound("other groups than its steps touch"));
         }
         self.open(&end);
-        if end.state(block).await? != self.state {
-            return Err(unsound("steps that do not give its root"));
-        }
+        self.check_root(&mut end).await?;
         self.finish(&end);
         Ok((end, proved.groups.clone()))
     }
@@ -299,6 +292,7 @@ impl TreeRun {
     /// Lets forks follow the steps. The announced root need not be checked first: a fork follows
     /// only steps that it takes itself, and gets what it would have worked out from the base.
     fn open(&self, end: &Cursor) {
+        end.announce_root(self.state.root);
         end.open_to_all(&self.block);
         self.publication.timing.ended(Step::Opened);
         // An extension may be about to go on from the hashed end of an earlier run.

@@ -126,6 +126,7 @@ impl Moments {
             roots.extend(self.hash_versions(changes, block, lanes).await?);
         }
         if let Some(&root) = roots.last().filter(|_| ends_with_root) {
+            self.end.check_root(block, root).await?;
             self.end.note_root(root, block);
         }
         Ok(Observed { end: self.end, paths: self.paths.into_iter(), roots: roots.into_iter() })

@@ -324,6 +324,7 @@ impl Cursor {
             return Ok(block.header.trees[self.tree.at()]);
         };
         let root = overlay.root(block.hasher(self.tree), self.tree, lanes).await;
+        self.check_root(block, root).await?;
         self.note_root(root, block);
         Ok(TreeState { root, size: self.size })
     }

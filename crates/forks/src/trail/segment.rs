@@ -63,6 +63,10 @@ pub(super) struct Segment {
     pub is_published: bool,
     /// On a published segment that was not hashed here, the count and the proved root of its end.
     pub vouched: OnceLock<(u32, Field)>,
+    /// On one that is run here, the same as its publisher has them, which nobody may have proved.
+    pub announced: OnceLock<(u32, Field)>,
+    /// Set once another root has been hashed here than was announced, and has been proved.
+    pub is_cleared: OnceCell<()>,
     /// On a published segment, whether a fork has needed its hashes since that was last asked.
     pub is_hashed_for_forks: AtomicBool,
     /// On a published segment, what hashing any of its points would need from the holders.
@@ -104,6 +108,8 @@ impl Segment {
             log: RwLock::new(Log::new(first)),
             is_published: false,
             vouched: OnceLock::new(),
+            announced: OnceLock::new(),
+            is_cleared: OnceCell::new(),
             is_hashed_for_forks: AtomicBool::new(false),
             proved: OnceLock::new(),
             marks: OnceCell::new(),

@@ -84,6 +84,18 @@ impl View {
         self.block.if_still_valid(states)
     }
 
+    /// Whether it has the `roots` that another server has for its steps. It fails in place of a no
+    /// if this server's disk is to blame.
+    pub async fn has_roots(&mut self, roots: &[TreeState]) -> Result<bool> {
+        let own = self.roots().await?;
+        for ((cursor, own), other) in self.cursors.iter().zip(&own).zip(roots) {
+            if own != other {
+                Box::pin(cursor.answer_for_mismatch(&self.block)).await?;
+            }
+        }
+        Ok(own == roots)
+    }
+
     /// Its roots if they are known with no hashing, as at the end of a block that has been proved.
     pub(crate) fn vouched_roots(&self) -> Option<Vec<TreeState>> {
         let state =

@@ -3,9 +3,9 @@
 //! The result is byte for byte what one fork with all their writes would have made.
 
 use super::Layer;
-use super::write::{TreeBody, body_of};
+use super::write::TreeBody;
 use crate::record::{Group, Masked, field, group_leaves, group_level};
-use forkwood_trees::{BlockNumber, Field, Result, TreeId, TreeKind};
+use forkwood_trees::{Field, Result, TreeId, TreeKind};
 use itertools::Itertools;
 
 /// The only tree of a [`Piece`]'s layer.
@@ -78,8 +78,7 @@ impl TreeBody {
 
 impl<'a> Piece<'a> {
     fn of(body: &'a TreeBody) -> Result<Self> {
-        let bytes = body_of(BlockNumber(0), BlockNumber(0), std::slice::from_ref(body)).concat();
-        Ok(Self { layer: Layer::parse(bytes.into())?, old_hashes: &body.old_hashes })
+        Ok(Self { layer: body.to_layer()?, old_hashes: &body.old_hashes })
     }
 
     fn groups(&self, kind: TreeKind) -> impl Iterator<Item = Result<Written<'_>>> {

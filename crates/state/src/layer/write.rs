@@ -2,10 +2,10 @@
 
 use super::frame::{Frame, Records};
 use super::links::RECORD_BYTES as LINK_BYTES;
-use super::{Counts, Head, KEY_BYTES, MAGIC, PREAMBLE_BYTES, VERSION, levels};
+use super::{Counts, Head, KEY_BYTES, Layer, MAGIC, PREAMBLE_BYTES, VERSION, levels};
 use crate::record::{self, CHECKSUM_BYTES, NODE_BYTES};
 use bytes::Bytes;
-use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, TreeKind, TreeState};
+use forkwood_trees::{BlockNumber, Field, Header, LeafIndex, Result, TreeKind, TreeState};
 
 /// One tree's part of a body. It does not depend on the block's number, so it can be made early.
 #[derive(Clone)]
@@ -72,6 +72,12 @@ impl TreeBody {
 
     pub fn plan(&self) -> TreePlan {
         TreePlan { counts: self.counts, positions: self.positions.clone() }
+    }
+
+    /// A layer that has this as its only tree, and no links.
+    pub fn to_layer(&self) -> Result<Layer> {
+        let body = body_of(BlockNumber(0), BlockNumber(0), std::slice::from_ref(self));
+        Layer::parse(body.concat().into())
     }
 
     /// All its groups and nodes.

@@ -190,14 +190,11 @@ impl Inner {
         let forest = self.forest.clone();
         let steps = sched::off_thread(move || decode_steps(&forest.genesis, &steps)).await?;
         view.take_steps(steps.into_iter().map(Steps::Own).collect()).boxed().await?;
-        let trees = view.roots().boxed().await?;
-        if trees != header.trees {
-            // If this server's records are to blame, the proof has them repaired.
-            view.prove(&trees).boxed().await?;
+        if !view.has_roots(&header.trees).boxed().await? {
             let message = format!("the steps of block {} do not give its roots", header.number);
             return Err(Code::Corrupt.because(message));
         }
-        let draft = view.adopt(&trees, digest).boxed().await?;
+        let draft = view.adopt(&header.trees, digest).boxed().await?;
         self.counters.blocks_rehashed.fetch_add(1, Relaxed);
         Ok(assemble(&draft))
     }

@@ -219,7 +219,7 @@ impl Inner {
                 room(self.forest.fork_bytes.load(Relaxed));
             }
         }
-        if view.roots().await.map_err(not_here)? != trees {
+        if !view.has_roots(&trees).await.map_err(not_here)? {
             return Err(Code::Corrupt.because(format!("proposal {id} has other roots here")));
         }
         let sealed = Sealed::new(id, view, sealed_parent, trees, None, is_untrusted);

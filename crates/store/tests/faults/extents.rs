@@ -24,6 +24,7 @@ mod slices;
 mod squashing;
 mod waiting;
 mod wide;
+mod wrong_tops;
 
 use crate::fleet::Fleet;
 use crate::history::{History, applied, quick_options};

@@ -1,7 +1,7 @@
 //! A squash has one layer, whichever server makes it and wherever its sub-blocks were hashed.
 
 use super::Site;
-use super::checkers::{BARE, ORIGIN, SECOND, second_block, set};
+use super::checkers::{BARE, ORIGIN, SECOND, reader, second_block, set};
 use super::publishing::fork_as;
 use crate::net::eventually;
 use forkwood_store::{NoPeers, Owner, Share};
@@ -14,9 +14,12 @@ async fn a_server_that_has_only_fetched_a_sub_block_leaves_out_the_slots_that_ar
     let (owner, share) = (|| Owner::Builder("builder".into()), Share::default());
     let mut builder = fork_as(origin, "builder");
     builder.run(&second_block()).await;
-    let first = builder.seal().await.unwrap().id;
-    origin.proposal_for(first, owner(), &share).await.unwrap().publish(&share).await.unwrap();
+    builder.publish().await.unwrap();
     eventually("it has the layer", async || site.has_staged(BARE)).await;
+    // Once a validator has run its steps on proved leaves, that layer counts as the sub-block's proof.
+    let mut validator = reader(store, 1);
+    validator.run(&second_block()).await;
+    builder.seal().await.unwrap();
     // The first block gave every slot the value 7.
     builder.run_one(set((0..800).step_by(16), 7)).await.unwrap();
     let last = builder.seal().await.unwrap().id;
@@ -29,6 +32,6 @@ async fn a_server_that_has_only_fetched_a_sub_block_leaves_out_the_slots_that_ar
         store.apply(vec![2], &squash, &NoPeers).await.unwrap().unwrap();
         assert!(store.layer_bytes(SECOND) == reference.layer_bytes(SECOND));
     }
-    drop((builder, copy));
+    drop((builder, validator, copy));
     site.stop_unverified().await;
 }

@@ -369,7 +369,10 @@ async fn steps_open_before_their_root_is_known_and_harm_nobody_if_it_is_not_the_
     let (builder, commit) = pair.publish("builder", &block).await;
     pair.hold_proofs(1).await;
     pair.start_racers().await;
-    assert_eq!(pair.validate([reader(1)], (&spoiled, 1), async {}).await, WAITED);
+    // The runner proves its own disk before it gives that root: one round for the groups, and one
+    // for their siblings.
+    let counts = pair.validate([reader(1)], (&spoiled, 1), async {}).await;
+    assert_eq!(counts, Counts { later_rounds: 2, ..WAITED });
     for per_request in [1, WRITES as usize] {
         pair.validate([reader(2), Owner::Builder("3".into())], (&block, per_request), async {})
             .await;
