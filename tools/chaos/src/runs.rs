@@ -180,6 +180,7 @@ pub async fn run(
     let ran = tokio::select! {
         ran = rounds => ran,
         never = testbed.watch_coverage() => match never {},
+        never = testbed.compare_layers(), if workload.has_set_backs => match never {},
     };
     if let Err(error) = ran {
         testbed.probe.stuck(format!("{error:#}"));

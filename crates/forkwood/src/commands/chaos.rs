@@ -62,6 +62,10 @@ struct Local {
     /// Run a mirror too, which meets the faults and serves a third of the readers
     #[arg(long)]
     mirror: bool,
+    /// Also squash sub-blocks that set slots back, add the fault lose-layer, and check that all
+    /// servers store the same layers
+    #[arg(long)]
+    set_backs: bool,
     /// Run this client too, and check its calls. It gets a CLIENT.TOML as its last argument
     #[arg(long, value_name = "COMMAND", num_args = 1..)]
     guest: Vec<String>,
@@ -103,7 +107,7 @@ struct Disks {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..), conflicts_with_all = [
         "cluster", "check", "seconds", "slot_ms", "txs_per_block", "voters", "followers", "parts",
         "history_blocks", "leaves", "faults", "longest_fault_ms", "holders", "late_holders", "copies",
-        "mirror", "guest", "next_program",
+        "mirror", "set_backs", "guest", "next_program",
     ])]
     trials: Option<u64>,
     /// The kinds of damage to draw from
@@ -166,7 +170,8 @@ impl Args {
         let txs_per_block = self.txs_per_block.unwrap_or(Shape::draw(seed).txs_per_block);
         let slot_period = self.slot_ms.map(Duration::from_millis);
         let slot_period = slot_period.unwrap_or(Workload::slot_period_for(txs_per_block));
-        Workload { seed, slot_period, txs_per_block, ..Workload::default() }
+        let has_set_backs = self.local.set_backs;
+        Workload { seed, slot_period, txs_per_block, has_set_backs, ..Workload::default() }
     }
 
     async fn record(&self, admin: &Path, history: &Path) -> Result<()> {
@@ -221,7 +226,11 @@ impl Args {
             workload.txs_per_block
         );
         let duration = Duration::from_secs(self.seconds);
-        let (faults, longest_ms) = (local.faults.clone(), local.longest_fault_ms);
+        let (mut faults, longest_ms) = (local.faults.clone(), local.longest_fault_ms);
+        if local.set_backs {
+            // About every third round.
+            faults.extend(std::iter::repeat_n(Fault::LoseLayer, 1 + faults.len() / 2));
+        }
         let options = Options {
             cluster,
             workload,

@@ -2,7 +2,7 @@
 
 use crate::rig::{PROGRAM, Rig, seeded, three_voters};
 use anyhow::{Result, ensure};
-use forkwood_chaos::{check::Promise, nemesis::Fault};
+use forkwood_chaos::{check::Promise, load::Workload, nemesis::Fault};
 use forkwood_cluster::local::{LocalCluster, LocalOptions};
 use forkwood_trees::ServerId;
 use serde_json::Value;
@@ -150,4 +150,15 @@ async fn two_archives_break_no_promise() -> Result<()> {
     let answers = rig.finish(load).await?.archive_answers;
     anyhow::ensure!(answers > 20, "only {answers} answers came from the archives");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn squashes_that_set_slots_back_give_one_layer_which_any_peer_can_replace() -> Result<()> {
+    let rig = Rig::new(LocalOptions { holders: 3, history_blocks: 40, ..seeded(2000) }).await?;
+    let load = rig.load(Workload { has_set_backs: true, ..Workload::default() });
+    tokio::select! {
+        ran = rig.inflict(&[Fault::LoseLayer], 8) => ran?,
+        never = rig.compare_layers() => match never {},
+    }
+    rig.finish(load).await.map(drop)
 }

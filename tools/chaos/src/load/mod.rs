@@ -6,6 +6,7 @@ mod guest;
 mod last_copy;
 mod pipeline;
 mod sealing;
+mod set_backs;
 mod slot;
 mod sub_blocks;
 
@@ -33,6 +34,7 @@ const OVERLAP: usize = 12;
 /// On a slow machine the slots overlap, and the tip has moved before any rewind arrives. So after
 /// this many reorgs in a row have lost, no slot starts until one has not.
 const MOST_LOST_REORGS: u64 = 8;
+const LONGEST_TURN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Workload {
@@ -48,6 +50,8 @@ pub struct Workload {
     /// Forks that stay open and are never used again.
     pub abandoned_forks: usize,
     pub slots_per_reorg: Option<u32>,
+    /// Whether the builders take turns with one whose sub-blocks set slots back.
+    pub has_set_backs: bool,
 }
 
 impl Workload {
@@ -77,6 +81,7 @@ impl Default for Workload {
             held_blocks: u64::MAX,
             abandoned_forks: 24,
             slots_per_reorg: Some(8),
+            has_set_backs: false,
         }
     }
 }
@@ -89,6 +94,8 @@ struct Shared {
     plans: AtomicU64,
     lost_reorgs: AtomicU64,
     slots_wait_until: Mutex<Instant>,
+    /// Locked while sub-blocks that set slots back need the tip to themselves.
+    setting_back: tokio::sync::RwLock<()>,
     held: Mutex<VecDeque<RecordedFork>>,
     abandoned: Mutex<VecDeque<RecordedFork>>,
 }
@@ -113,6 +120,7 @@ impl Load {
             plans: 0.into(),
             lost_reorgs: 0.into(),
             slots_wait_until: Instant::now().into(),
+            setting_back: Default::default(),
             held: Mutex::default(),
             abandoned: Mutex::default(),
         });
@@ -129,6 +137,9 @@ impl Load {
         load.every(period * 6 + period / 3, pipeline::run);
         load.every(period * 11, last_copy::run);
         load.every(period, actors::ask_for_tips);
+        if load.shared.workload.has_set_backs {
+            load.set_back_every(period * 4);
+        }
         for &archive in &start.archives {
             load.every(period, move |shared| actors::read_archive(shared, archive));
         }
@@ -175,6 +186,22 @@ impl Load {
         });
     }
 
+    /// No other round starts during one of these, unless a fault holds it up.
+    fn set_back_every(&mut self, pause: Duration) {
+        let (shared, stopping) = (self.shared.clone(), self.stopping.subscribe());
+        self.actors.spawn(async move {
+            while !*stopping.borrow() {
+                tokio::time::sleep(pause).await;
+                let turn = shared.setting_back.write().await;
+                let mut round = std::pin::pin!(set_backs::run(&shared));
+                if tokio::time::timeout(LONGEST_TURN, &mut round).await.is_err() {
+                    drop(turn);
+                    round.await;
+                }
+            }
+        });
+    }
+
     fn every<F>(&mut self, period: Duration, round: impl Fn(Arc<Shared>) -> F + Send + 'static)
     where
         F: Future<Output = ()> + Send + 'static,
@@ -187,7 +214,7 @@ impl Load {
             clock.set_missed_tick_behavior(MissedTickBehavior::Delay);
             while !*stopping.borrow() {
                 while rounds.try_join_next().is_some() {}
-                if rounds.len() < OVERLAP {
+                if rounds.len() < OVERLAP && shared.setting_back.try_read().is_ok() {
                     rounds.spawn(round(shared.clone()));
                 }
                 clock.tick().await;

@@ -64,10 +64,14 @@ pub enum Fault {
     SetWidth,
     /// Limits change while some servers are dead.
     SetLimits,
+    /// A server starts without one of its layers, and must fetch it.
+    LoseLayer,
 }
 
 impl Fault {
-    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+    /// Those that a run draws from unless it is told otherwise.
+    pub const ALL: &[Self] =
+        <Self as strum::VariantArray>::VARIANTS.split_at(Self::LoseLayer as usize).0;
 
     /// Those that show their effects within two seconds.
     pub const BRIEF: &[Self] = Self::ALL.split_at(Self::SlowServer as usize).0;
@@ -108,7 +112,7 @@ impl Fault {
             Self::MisdirectedWrite => Damage::MisdirectedWrite,
             Self::OlderFile => Damage::OlderFile,
             Self::MixedFiles => Damage::MixedFiles,
-            Self::MissingFile => Damage::MissingFile,
+            Self::MissingFile | Self::LoseLayer => Damage::MissingFile,
             _ => return None,
         })
     }

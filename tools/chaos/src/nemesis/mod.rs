@@ -12,6 +12,7 @@ pub use holders::RESERVE;
 
 use crate::{
     ailments::Ailment,
+    damage::Damage,
     network::{Party, crosses},
     testbed::Testbed,
 };
@@ -255,6 +256,14 @@ impl Nemesis<'_> {
             Fault::Kill => return cluster.kill(id).await,
             Fault::EmptyDisk => testbed.empty_disk(id).await?,
             Fault::RollBackDisk => testbed.roll_back_disk(id).await?,
+            Fault::LoseLayer => {
+                // A server that runs would write the file again from its mapping.
+                cluster.stop(id).await?;
+                if let Some(block) = testbed.layers_of(id).choose(rng) {
+                    let place = format!("layers/{block}");
+                    (self.log)(&testbed.damage(id, Damage::MissingFile, &place, rng).await?);
+                }
+            }
             _ => {
                 if let Some(damage) = fault.damage() {
                     let done = testbed.damage(id, damage, "", rng).await;

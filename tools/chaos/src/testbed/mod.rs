@@ -1,6 +1,7 @@
 //! A local cluster of real processes behind proxies, with a probe that records its history.
 
 mod holders;
+mod layers;
 mod limits;
 mod members;
 mod mirror;
