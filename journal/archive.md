@@ -113,7 +113,7 @@ several only around a gap, or after one that cannot grow. A *tape* is one run of
 | `layers` (a tape) | The [layer](../docs/reference/formats.md#a-layer) of each canonical block after `ORIGIN`, end to end, with links that reach back to `base/` |
 | `addresses` (a tape) | For each number after `ORIGIN`: 8 bytes of its layer's address, 4 of its head's length, and a checksum seeded with `ORIGIN` and the number. A dropped block leaves a hole |
 | `lows-T` (a tape) | For each leaf of indexed tree T past its size in `base/`: 5 bytes of the index of its key's low leaf at its block's parent, 5 of a skew-binary jump, 1 of the jump's rank, a zero, and a checksum seeded with `ORIGIN`, the tree and the index. Padding leaves holes |
-| `manifest` | `FKWDSPAN`, version 1, `ORIGIN`, the last block, a store's name (its top's salt) and the last block that was compared with that store's chain, and a checksum. Version 0.2.0 left out the store and its block. It is replaced after the tapes are synced, and the store folds no further than it says. If it is lost, a start hashes the newest 256 blocks and writes them again |
+| `manifest` | `FKWDSPAN`, version 1, `ORIGIN`, the last block, a store's name (its top's salt) and the last block that was compared with that store's chain, a 1 that says that [its layers adjoin](bugs/archive-mends-over-the-next-block.md) up to there, and a checksum. Version 0.2.0 left out the store and its block, and releases up to 0.5.0 the 1. It is replaced after the tapes are synced, and the store folds no further than it says. If it is lost, a start hashes the newest 256 blocks and writes them again |
 | `keys/T/` | Only in a span that does not grow: a key index as of its last block. A start builds it again, in `keys/unfinished/`, if it is missing or damaged. Without one, keys are followed back through the next span, unless a gap lies between |
 
 `DATA/archive/orders/` has a file for each block, with the order of its writes for its witness.

@@ -8,10 +8,12 @@
 
 **Fix.** A block is written in place only if it ends where the next begins, and has the layout of the head that is there. Each peer's body is tried. If none fits, the span is made again beside the old one, from its own sound blocks and the peers', each hashed to its roots. It then takes the old one's place. A backup repairs nothing in place: it only appends, with links of its own.
 
-For a span that an earlier release has mended so, a read checks the node behind each link into another layer, and the scrub and `verify` check that each layer begins where its parent's ends. Either leads to the same repair.
+For a span that an earlier release has mended so, a read checks the node behind each link into another layer, and the scrub and `verify` check that each layer begins where its parent's ends. Either leads to the same repair. Blocks that were appended since may have inherited a link to the base, which no read can tell from a right one. So the first start after the upgrade makes that check too, and no block behind a gap or an overlap is read until the span has been made again.
 
 **Cost.** That repair needs room for the span twice, and hashes all of it. Without the room the block stays `corrupt`, and the status says why. A read of an old block has up to one more record a level, fetched beside the link. Neither was timed.
 
-**What stands.** Blocks that an earlier release appended *after* such a repair may have inherited a link to the span's base, which no read can tell from a right one. Such a read can give an old value until the scrub, or a read through any other wrong link, has had the span made again. `verify` names such a span at once.
+**Format.** A span's manifest has one more word, which says that this check has been made. Earlier releases pass over it. Without it a start reads the head of every block, as it does after a copy of the state.
+
+**What stands.** Two bodies of the same length with other groups leave no gap. A read through a wrong link is then an error, but an inherited one is found only by `verify`. That takes two servers that each kept other groups to spare, and as many.
 
 **Tests.** The two of archives in the store's `faults::unequal_layers`.

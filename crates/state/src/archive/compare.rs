@@ -137,15 +137,20 @@ impl Span {
         let first_height = lookup.read()?.height.0 + 1;
         // Numbers grow at least as fast as heights.
         let end_height = (oldest.height.0 + 1).min(first_height + (written.0 - last.0));
-        let compare = |height| -> Result<Option<(BlockNumber, Option<bool>)>> {
+        let compare = |height| -> Result<Option<(Arc<Header>, Option<bool>)>> {
             let lookup = chain.read().canonical_at(Height(height));
             let header = lookup.read()?.filter(|header| header.number <= written);
-            header.map(|header| Ok((header.number, self.has_layer_of(&header)?))).transpose()
+            let Some(header) = header else { return Ok(None) };
+            let is_same = self.has_layer_of(&header)?;
+            Ok(Some((header, is_same)))
         };
         for start in (first_height..end_height).step_by(BLOCKS_PER_STEP as usize) {
             let heights = start..end_height.min(start + BLOCKS_PER_STEP);
             let found = heights.into_par_iter().map(compare).collect::<Result<Vec<_>>>()?;
-            for (block, is_same) in found.into_iter().flatten() {
+            let found = Vec::from_iter(found.into_iter().flatten());
+            let own = found.iter().take_while(|(_, is_same)| *is_same != Some(false)).count();
+            found[..own].par_iter().try_for_each(|(header, _)| self.note_if_astray(header))?;
+            for (block, is_same) in found.iter().map(|(header, it)| (header.number, *it)) {
                 match is_same {
                     Some(false) => return Ok((last, Rest::Foreign(written))),
                     // A later block tells damage from a number that another chain left out.
@@ -164,6 +169,11 @@ impl Span {
                 None => false,
             };
         Ok((last, if is_ours { Rest::Nothing } else { Rest::Foreign(written) }))
+    }
+
+    fn note_if_astray(&self, header: &Header) -> Result<()> {
+        let checked = block_on(self.check_adjoins(header.number, header.parent));
+        checked.or_else(|error| if error.code == Code::Corrupt { Ok(()) } else { Err(error) })
     }
 
     /// Whether the layer with that number is that block's. `None` if its head cannot be read.

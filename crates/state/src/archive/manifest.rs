@@ -9,13 +9,16 @@ use futures::executor::block_on;
 
 const MANIFEST: &str = "manifest";
 const MAGIC: &[u8; 12] = b"FKWDSPAN\x01\0\0\0";
+/// The last word. Earlier releases pass over it, and leave it out when they have repaired a block.
+const ADJOINS: u64 = 1;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Manifest {
     /// The newest block that is durable on the tapes.
     pub written: BlockNumber,
-    /// A store, and the block up to which the span is of that store's chain. Version 0.2.0 wrote
-    /// none.
+    /// A store, and the block up to which the span is of that store's chain, with each
+    /// layer where its parent's ends. Version 0.2.0 wrote none. Up to 0.5.0 [`ADJOINS`] is missing,
+    /// and it counts as none.
     pub compared: Option<(u64, BlockNumber)>,
 }
 
@@ -31,7 +34,10 @@ impl Span {
         Ok(match words[..] {
             [origin, written, ref compared @ ..] if origin == self.origin().0 => Some(Manifest {
                 written: BlockNumber(written),
-                compared: compared.first_chunk().map(|&[store, last]| (store, BlockNumber(last))),
+                compared: match *compared {
+                    [store, last, ADJOINS, ..] => Some((store, BlockNumber(last))),
+                    _ => None,
+                },
             }),
             _ => None,
         })
@@ -46,7 +52,10 @@ impl Span {
     /// The manifest of this span once `last` is its last block.
     pub(super) fn manifest_at(&self, last: BlockNumber) -> Manifest {
         let written = self.rest().written().unwrap_or(last);
-        Manifest { written, compared: Some((self.store, last)) }
+        Manifest {
+            written,
+            compared: self.astray_after.lock().is_none().then_some((self.store, last)),
+        }
     }
 
     /// Syncs the tapes, which have every layer up to `last`, and then lets those be read. It
@@ -59,7 +68,7 @@ impl Span {
         let lows = self.lows.iter().flatten().map(|lows| &lows.tape);
         lows.chain([&self.layers, &self.addresses]).try_for_each(Tape::sync)?;
         self.disk.sync_dir(&self.dir)?;
-        let compared = compared.into_iter().flat_map(|(store, last)| [store, last.0]);
+        let compared = compared.into_iter().flat_map(|(store, last)| [store, last.0, ADJOINS]);
         let words = [self.origin().0, written.0].into_iter().chain(compared);
         let body = Vec::from_iter(MAGIC.iter().copied().chain(words.flat_map(u64::to_le_bytes)));
         Ok(self.disk.write_atomic(&self.dir.join(MANIFEST), &record::sealed(&body))?)

@@ -115,7 +115,7 @@ impl TreeAt<'_> {
     /// Nodes at stored levels that start below the size.
     pub async fn stored_nodes(self, wants: &[NodeAt]) -> Result<Vec<Field>> {
         let Self { span, tree, .. } = self;
-        let Found { in_layers, in_base, empty } = self.locate(wants, |_, _| ()).await?;
+        let Found { in_layers, in_base, empty } = self.find(wants).await?;
         let mut hashes = vec![Field::ZERO; wants.len()];
         for want in empty {
             hashes[want] = span.base.hashers[tree.at()].zero(wants[want].level);
@@ -143,7 +143,7 @@ impl TreeAt<'_> {
         let kind = span.base.layouts[tree.at()].kind;
         let at = |&position| NodeAt { level: group_level(kind), position };
         let wants: Vec<NodeAt> = groups.iter().map(at).collect();
-        let Found { in_layers, in_base, empty } = self.locate(&wants, |_, _| ()).await?;
+        let Found { in_layers, in_base, empty } = self.find(&wants).await?;
         empty.into_iter().for_each(|want| visit(want, Group::empty(kind)));
         let from_base: Vec<u64> = in_base.iter().map(|&want| groups[want]).collect();
         let visited = span.base.groups(tree, &from_base, |at, group| visit(in_base[at], group));
@@ -197,6 +197,16 @@ impl TreeAt<'_> {
         let ordinal = self.own_layer().await?.outline.above_root(self.tree);
         let above = NodePointer { serial: self.block.serial(), ordinal };
         Ok(self.span.children(self.tree, &[above]).await?[0][0])
+    }
+
+    /// [`TreeAt::locate`] for an answer. A link that was inherited from a wrong node may lead to the
+    /// base, where nothing shows that.
+    async fn find(self, wants: &[NodeAt]) -> Result<Found> {
+        if let Some(replaced) = self.span.astray_after.lock().filter(|&it| it < self.block) {
+            let why = format!("the archive's links into block {replaced} are not yet mended");
+            return Err(Code::Corrupt.because(why));
+        }
+        self.locate(wants, |_, _| ()).await
     }
 
     /// Follows links a level at a time for all the wants together, so that their cold reads

@@ -55,6 +55,8 @@ pub struct Span {
     base_damage: Mutex<Option<Error>>,
     /// A damaged block, and a sound body for it that the later blocks leave no place for.
     pub(super) misfit: Mutex<Option<(BlockNumber, Bytes)>>,
+    /// The first block whose body is known not to be the one that later blocks link into.
+    pub(super) astray_after: Mutex<Option<BlockNumber>>,
     last: AtomicU64,
     rest: Mutex<Rest>,
     /// Direct-mapped by serial.
@@ -115,6 +117,7 @@ impl Span {
             damaged: Mutex::default(),
             base_damage: Mutex::default(),
             misfit: Mutex::default(),
+            astray_after: Mutex::default(),
             last: base.folded().0.into(),
             rest: Rest::Nothing.into(),
             cached: (0..CACHED_LAYERS).map(|_| Mutex::default()).collect(),

@@ -47,19 +47,25 @@ impl Span {
     pub fn scrub_block(&self, block: BlockNumber) -> Result<Layer> {
         let layer = block_on(self.read_checked(block))?;
         self.lows.iter().flatten().try_for_each(|lows| block_on(lows.check(&layer)))?;
-        block_on(self.check_adjoins(&layer)).map(|()| layer)
+        block_on(self.check_adjoins(block, layer.parent())).map(|()| layer)
     }
 
     /// A gap or an overlap shows that the parent's body was replaced by another, as a repair could up
     /// to 0.5.0. The links of later blocks are then wrong, with sound checksums.
-    async fn check_adjoins(&self, layer: &Layer) -> Result<()> {
+    pub(super) async fn check_adjoins(
+        &self,
+        block: BlockNumber,
+        parent: BlockNumber,
+    ) -> Result<()> {
         // Damage to the parent's head is noted, and is not this block's.
-        let Ok(end) = self.address_after(layer.parent()).await else { return Ok(()) };
-        if self.address_of(layer.number()).await?.is_none_or(|address| address == end) {
+        let Ok(end) = self.address_after(parent).await else { return Ok(()) };
+        if self.address_of(block).await?.is_none_or(|address| address == end) {
             return Ok(());
         }
-        let why = format!("it is not the body that block {} links into", layer.number());
-        Err(self.damaged_block(layer.parent(), Code::Corrupt.because(why)))
+        let mut first = self.astray_after.lock();
+        *first = Some(first.map_or(parent, |first| first.min(parent)));
+        let why = format!("it is not the body that block {block} links into");
+        Err(self.damaged_block(parent, Code::Corrupt.because(why)))
     }
 
     /// Reads the whole state at the first block, and notes damage. `throttle` is told the bytes

@@ -97,6 +97,9 @@ impl Span {
         next: Option<BlockNumber>,
         layer: &Layer,
     ) -> Result<bool> {
+        if *self.astray_after.lock() == Some(header.number) {
+            return Ok(false);
+        }
         let end = self.address_after(header.parent).await? + layer.linked_bytes();
         if let Some(next) = next.filter(|&next| next <= self.last())
             && self.address_of(next).await?.is_some_and(|address| address != end)

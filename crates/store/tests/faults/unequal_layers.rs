@@ -10,9 +10,9 @@ use forkwood_disk::Disk;
 use forkwood_store::layer::write::{TreeBody, body_of};
 use forkwood_store::record::{self, NodeAt};
 use forkwood_store::{NoPeers, Options, Store, layer::Layer, repair_store};
-use forkwood_trees::{BlockNumber, Code, Field, Item, ServerId, TreeId};
+use forkwood_trees::{BlockNumber, Code, Field, Item, Read, ServerId, TreeId, Write};
 use std::collections::BTreeMap;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use tempfile::{TempDir, tempdir};
 
@@ -169,8 +169,8 @@ async fn a_store_takes_the_layer_that_was_logged_and_its_own_only_if_no_peer_has
         let store = history.create(dir.path(), &quick_options(dir.path())).unwrap();
         history.run_to(&store, 1).await;
         let mut validator = store.fork(None).unwrap();
-        let write = forkwood_trees::Write::default().with(TREE, set((100..SLOTS).step_by(23), 2));
-        validator.run(&[write.into(), forkwood_trees::Read::Roots.into()]).await;
+        let write = Write::default().with(TREE, set((100..SLOTS).step_by(23), 2));
+        validator.run(&[write.into(), Read::Roots.into()]).await;
         let stamp = (applied(&store) + 1).to_le_bytes().into();
         let verdict = match has_a_peer {
             true => store.apply(stamp, &commit, &Offer(wide.clone())).await,
@@ -216,11 +216,26 @@ async fn an_archive_whose_block_an_earlier_repair_has_replaced_in_place_heals() 
         let (address, other) = on_tape(&twins[0].dir, 2);
         overwrite(&tape(&dir), address, &other);
         assert_eq!(Store::verify(dir.path(), &|_, _| ()).unwrap_err().code, Code::Corrupt);
+        // That release's manifest is a word shorter.
+        let manifest = tape(&dir).with_file_name("manifest");
+        let sealed = std::fs::read(&manifest).unwrap();
+        let words = record::open(&sealed, 0).unwrap();
+        std::fs::write(&manifest, record::sealed(&words[..words.len() - 8])).unwrap();
 
+        // Block 4 wrote this slot itself, so no link on the way to it is wrong.
+        let read = [Read::Values { tree: TREE, keys: vec![set(100..101, 0)[0].key] }];
+        let reader = Store::open(dir.path(), archive(options(Disk::read_only()))).unwrap();
+        let answer = reader.snapshot(BlockNumber(4)).unwrap().read(&read).await.remove(0);
+        assert_eq!(answer.unwrap_err().code, Code::Corrupt);
+        drop(reader);
+
+        let old_tape = tape(&dir).metadata().unwrap().ino();
         let store = Store::open(dir.path(), archive(quick_options(dir.path()))).unwrap();
-        assert_ne!(history.refusals(&store, 1).await, []);
         net.join(ServerId(1), &store);
         net.join(ServerId(2), &twins[0].store);
+        // Nothing has read it yet, and the scrub is off.
+        let has_begun_again = async || tape(&dir).metadata().is_ok_and(|it| it.ino() != old_tape);
+        eventually("it has made its span again", has_begun_again).await;
         until_healed(&history, &store).await;
         net.dissolve().await;
         drop(store);
