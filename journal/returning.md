@@ -42,6 +42,20 @@ A server in service that lags gathers in the same way, and nobody holds its piec
 **Layers or entries.** On a whole state a server [already hashes the steps](../crates/replica/src/upkeep/pulls.rs) when a layer is late, and that now also covers busy donors. On a spread state it does so only if no peer has the layer. Hashing there reads every old leaf from the holders, which are on each request's path, while a layer can come from a server that is idle.
 So a spread server behind a link that carries entries and leaves, but not layers, still never catches up. That was not built or measured.
 
+### The ways from the donors
+
+One size of piece for all donors, and one layer at a time, [starved a distant zone](bugs/distant-zone-never-catches-up.md). Only the kept options were built.
+
+| Question | Kept | What lost, and why |
+|---|---|---|
+| The size of a piece | What fills the way from that donor at 64 MB/s | **By the farthest peer.** Near donors would get pieces of 8 MiB, and their clients would wait behind them |
+| A donor's distance | The least of its last 16 round trips. A follower pings those that it has lately asked | **The least ever** misses a route that has become longer. **The time that pieces take** includes how long the donor held them back |
+| Several layers | The next begins once all of this one is asked for, and they share each donor's bytes under way | **No order at all.** On a narrow link sixteen layers would all end last |
+
+A queue that lasts for 16 s counts as distance, and makes pieces larger. A follower's first pieces from a new donor are small, for up to a second. The copy of a whole window still goes by its one donor's distance, a layer at a time.
+
+A voter that commits need does not give way. It learns that another has died from its load reports, so up to 4 s late.
+
 ## Figures
 
 [The script](results/returns/returns.py) runs five voters, four followers and six holders on a spread state. Two voters, a follower and two holders are away for 20 s. Each server's replies have 200 Mbit/s.

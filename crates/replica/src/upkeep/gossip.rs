@@ -7,7 +7,7 @@
 
 use crate::{
     Role,
-    peer::{Lane, Request},
+    peer::{Health, Lane, Request},
     schema::load_reports::{GossipTable, SILENCE},
     state::node::Node,
     upkeep::{learning::learn_members, relay},
@@ -44,11 +44,22 @@ pub async fn run(node: Arc<Node>) {
         }
         round_trip
     };
+    let measure = async |donor| {
+        let began = Instant::now();
+        if node.links.call::<Health>(donor, Lane::Control, &Request::Ping, TIMEOUT).await.is_ok() {
+            node.round_trips.lock().note_distance(donor, began.elapsed());
+        }
+    };
     let mut pause = FIRST_PAUSE;
     loop {
         tokio::time::sleep(pause).await;
         let peers = if node.me.role == Role::Voter { usize::MAX } else { FOLLOWER_PEERS };
-        let swaps = join_all(relay::upstream(&node).into_iter().take(peers).map(swap)).await;
+        let peers = Vec::from_iter(relay::upstream(&node).into_iter().take(peers));
+        // A follower that catches up has more donors than relays.
+        let donors = node.round_trips.lock().take_donors();
+        let others = donors.into_iter().filter(|id| !peers.contains(id));
+        let (swaps, _) =
+            tokio::join!(join_all(peers.iter().copied().map(swap)), join_all(others.map(measure)));
         node.round_trips.lock().note(swaps.into_iter().flatten());
         pause = PAUSE.min(pause * 5 / 4);
     }

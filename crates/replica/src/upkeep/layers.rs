@@ -9,14 +9,13 @@ use crate::{
 };
 use bytes::Bytes;
 use forkwood_store::{
-    gather::{self, Gathering},
+    gather::{self, Gathering, Ways},
     peers::{self, encode},
 };
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use itertools::Itertools;
 use std::time::Duration;
-use tokio::sync::Mutex;
 
 /// How long the peer that should have the layer first may take over it, for a small block. It is
 /// slow mostly when all servers are busy, and then hashing again would be slower still.
@@ -44,6 +43,19 @@ pub struct Peers {
 /// Whether this server is catching up, and so takes no clients.
 pub fn is_behind(node: &Node) -> bool {
     is_out_of_service(node) || !node.in_touch()
+}
+
+/// Whether donors may hold its pieces back.
+fn gives_way(node: &Node) -> bool {
+    is_out_of_service(node) && !is_needed(node)
+}
+
+/// Whether this is a voter without which the others that are well are no majority.
+fn is_needed(node: &Node) -> bool {
+    let (position, mut well) = (node.applier.position(), relay::idlest(node));
+    well.retain(|id| !node.load_reports.is_unwell(*id));
+    position.is_voter(node.me.id)
+        && !consensus::are_majority(&position.voters, |id| well.contains(id))
 }
 
 /// Whether no slot waits for it.
@@ -76,49 +88,44 @@ impl Peers {
         Self { sources, idle, wait: (WAIT + per_mib) * hops, is_behind }
     }
 
-    /// A server that is behind takes only a layer's start from the first peer that has it. `turn` is
-    /// held for the rest, so that the pieces of one layer are under way at a time.
-    pub async fn download(
-        &self,
-        node: &Node,
-        block: BlockNumber,
-        turn: &Mutex<()>,
-    ) -> Option<Bytes> {
+    /// A server that is behind takes only a layer's start from the first peer that has it. The rest
+    /// comes over `ways`.
+    pub async fn download(&self, node: &Node, block: BlockNumber, ways: &Ways) -> Option<Bytes> {
         if !self.is_behind {
-            return Some(self.start_of(node, block, u64::MAX).await?.1);
+            return Some(self.start_of(node, block, |_| u64::MAX).await?.1);
         }
-        let piece_bytes = gather::piece_bytes(node.round_trips.lock().nearest());
-        let (first, start) = self.start_of(node, block, piece_bytes).await?;
+        let piece_from = |donor| gather::piece_bytes(node.round_trips.lock().distance_of(donor));
+        let (first, start) = self.start_of(node, block, piece_from).await?;
         let body_bytes = gather::body_bytes(&start).ok()?;
         if body_bytes <= start.len() as u64 {
             return Some(start);
         }
-        let _turn = turn.lock().await;
         let mut donors = gather::some_donors(relay::spare_donors(node));
         donors.extend(Some(first).filter(|first| !donors.contains(first)));
-        let gives_way = is_out_of_service(node);
+        donors.iter().for_each(|&donor| ways.set(donor, piece_from(donor)));
+        let (piece_bytes, gives_way) = (piece_from(first), gives_way(node));
         let ask = async |donor, request| {
             let request = Request::Store(encode(&request));
             node.links.fetch(donor, Lane::Layers, &request, WAIT).await?.bytes().await
         };
         let gathering = Gathering { block, body_bytes, piece_bytes, donors, gives_way };
-        let gathered = gathering.run(&start, ask).await;
+        let gathered = gathering.run_over(ways, &start, ask).await;
         gathered
             .inspect_err(|error| tracing::warn!(%block, %error, "a layer did not arrive whole"))
             .ok()
     }
 
-    /// At most so many bytes, with the peer that gave them.
+    /// At most `bytes` of the peer that gives them, with that peer.
     async fn start_of(
         &self,
         node: &Node,
         block: BlockNumber,
-        bytes: u64,
+        bytes: impl Fn(ServerId) -> u64,
     ) -> Option<(ServerId, Bytes)> {
-        let links = &node.links;
+        let (links, bytes) = (&node.links, &bytes);
         let others = relay::upstream(node).into_iter().filter(|id| !links.is_suspect(*id));
         let ask = |peer, wait| async move {
-            let request = encode(&peers::Request::Layer { block, bytes: 0..bytes });
+            let request = encode(&peers::Request::Layer { block, bytes: 0..bytes(peer) });
             let request = Request::StoreAfter { block, wait, request };
             let begun = links.fetch(peer, Lane::Layers, &request, wait + SLACK).await;
             if begun.as_ref().is_err_and(|error| error.code == Code::BlockPruned) {
@@ -182,10 +189,14 @@ where
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{LoadReport, Member, ReplicaConfig};
     use futures::FutureExt;
+    use openraft::BasicNode;
     use std::{
         cell::RefCell,
+        collections::BTreeMap,
         future::{Ready, pending, ready},
+        sync::Arc,
     };
 
     const LAYER: Bytes = Bytes::from_static(b"layer");
@@ -210,6 +221,24 @@ mod tests {
             let asked = turns.before([source, other].into_iter());
             assert_eq!(asked, [(idle, brief), (source, WAIT), (other, brief)]);
         }
+    }
+
+    #[tokio::test]
+    async fn a_returning_voter_gives_way_only_while_the_others_are_a_majority() {
+        let member =
+            |id| Member { id: ServerId(id), address: format!("a:{id}"), role: Role::Voter };
+        let members = Vec::from_iter((1..=3).map(member));
+        let voters = BTreeMap::from_iter(members.iter().map(|it| (it.id, BasicNode::default())));
+        let config = ReplicaConfig::new("test".into(), ServerId(1), "unused".into(), members);
+        let node = Node::new(config, tokio::runtime::Handle::current()).unwrap();
+        let voters = consensus::Voters::new(None, voters.into());
+        node.applier.position.send_modify(|it| Arc::make_mut(it).voters = voters);
+        let after_report = |id, is_ready| {
+            node.load_reports.post(ServerId(id), LoadReport { is_ready, ..<_>::default() });
+            gives_way(&node)
+        };
+        let verdicts = [after_report(2, true), after_report(3, true), after_report(3, false)];
+        assert_eq!(verdicts, [false, true, false]);
     }
 
     #[tokio::test]

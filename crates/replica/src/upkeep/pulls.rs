@@ -9,7 +9,7 @@ use crate::{
     upkeep::layers::{self, Peers},
 };
 use bytes::Bytes;
-use forkwood_store::LayerSource;
+use forkwood_store::{LayerSource, gather::Ways};
 use forkwood_trees::{BlockNumber, ServerId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -30,7 +30,7 @@ pub struct Pulls {
     node: Arc<Node>,
     relay: Option<ServerId>,
     begun: Mutex<BTreeMap<BlockNumber, Pull>>,
-    gathering: Arc<tokio::sync::Mutex<()>>,
+    ways: Arc<Ways>,
     /// The last block whose pull took too long.
     given_up: Mutex<Option<BlockNumber>>,
 }
@@ -49,8 +49,8 @@ struct Source<'a> {
 impl Pulls {
     /// `relay` is the server that the entries came from, unless they are from this one's log.
     pub fn new(node: &Arc<Node>, relay: Option<ServerId>) -> Self {
-        let (begun, gathering, given_up) = Default::default();
-        Self { node: node.clone(), relay, begun, gathering, given_up }
+        let (begun, ways, given_up) = Default::default();
+        Self { node: node.clone(), relay, begun, ways, given_up }
     }
 
     /// Applies `entry`, which the `later` ones follow.
@@ -60,8 +60,8 @@ impl Pulls {
 
     fn begin(&self, block: BlockNumber, entry: &Entry) -> Pull {
         let (node, peers) = (self.node.clone(), Peers::new(&self.node, entry, self.relay));
-        let turn = self.gathering.clone();
-        let download = async move { peers.download(&node, block, &turn).await };
+        let ways = self.ways.clone();
+        let download = async move { peers.download(&node, block, &ways).await };
         let mib = consensus::weight_bytes(entry) as f64 / f64::from(1 << 20);
         Pull {
             layer: AbortOnDropHandle::new(self.node.runtime.spawn(download)),
