@@ -17,7 +17,7 @@ So a rolling restart lost every plain fork that was idle for a moment, as a vali
 | A server that only holds | Mark it and wait for a heartbeat; exit | Exit. Its connections close, and rounds go to a twin at once |
 | The time | One setting; two | Two. The fault harness abandons forks on purpose, so it needs a short wait. But with one short deadline, closing the files on a busy machine would count as a hung disk |
 
-An `admin undrain` during a stop changes nothing.
+An `admin undrain` during a stop is refused. [A short silence](bugs/stop-gives-up-at-a-short-break.md) of the peers ends no wait.
 
 ## Figures
 

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 /// Longer than a server waits for a fork in mid-slot.
 const LONG_PAUSE: Duration = Duration::from_secs(8);
+/// Longer than a connection waits for a silent peer, and shorter than a fork does.
+const SHORT_SILENCE: Duration = Duration::from_secs(4);
 /// Well below the time for which it waits for any fork.
 const PROMPT: Duration = Duration::from_secs(15);
 
@@ -68,13 +70,30 @@ async fn a_leader_makes_way_at_once_and_votes_until_its_idle_fork_has_committed(
     let status = client.status_of(id).await.unwrap();
     assert!(status.draining && !status.ready);
     let successor = status.leader.filter(|leader| *leader != id).unwrap();
-    shell.ok(&format!("admin undrain {id} {CLUSTER}"));
+    shell.fails(&format!("admin undrain {id} {CLUSTER}"), &["has been told to stop"]);
     assert_eq!(client.on(id).fork(None).await.err().unwrap().code, Code::Unavailable);
     // The commit now needs its vote.
     shell.kill(&format!("c/node-{}/pid", 6 - id - successor));
     fork.write(note()).await.unwrap();
     assert_eq!(fork.commit(vec![]).await.unwrap().number, BlockNumber(1));
     assert_ends_promptly(&mut servers[at]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_short_silence_of_all_its_peers_does_not_end_the_wait_for_a_fork() {
+    let (shell, mut servers) = voters("stop_timeout_ms = 100000");
+    let client = connect(&shell).await;
+    let fork = client.on(1).fork(None).await.unwrap();
+    fork.write(note()).await.unwrap();
+    signal(&servers[0], Signal::TERM);
+    eventually("it drains", || shell.status()["servers"][0]["draining"] == true);
+    servers[1..].iter().for_each(|server| signal(server, Signal::STOP));
+    tokio::time::sleep(SHORT_SILENCE).await;
+    servers[1..].iter().for_each(|server| signal(server, Signal::CONT));
+
+    assert!(runs(&mut servers[0]));
+    assert_eq!(fork.commit(vec![]).await.unwrap().number, BlockNumber(1));
+    assert_ends_promptly(&mut servers[0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -112,6 +131,19 @@ async fn servers_that_all_stop_at_once_wait_for_no_idle_fork() {
 
 #[test]
 fn a_voter_stays_while_another_that_the_chain_needs_catches_up() {
+    stays_for_a_voter_that_catches_up(|_| std::thread::sleep(LONG_PAUSE));
+}
+
+#[test]
+fn it_does_so_through_a_short_silence_of_that_voter() {
+    stays_for_a_voter_that_catches_up(|joining| {
+        signal(joining, Signal::STOP);
+        std::thread::sleep(SHORT_SILENCE);
+        signal(joining, Signal::CONT);
+    });
+}
+
+fn stays_for_a_voter_that_catches_up(meanwhile: impl Fn(&Child)) {
     let (shell, mut servers) = voters("stop_timeout_ms = 100000");
     shell.kill("c/node-3/pid");
     // It answers its peers, and gets no further while its disk refuses every write.
@@ -121,7 +153,7 @@ fn a_voter_stays_while_another_that_the_chain_needs_catches_up() {
     servers[2] = shell.command(line).spawn().unwrap();
     eventually("it is joining", || shell.status()["servers"][2]["joining"] == true);
     signal(&servers[1], Signal::TERM);
-    std::thread::sleep(LONG_PAUSE);
+    meanwhile(&servers[2]);
     assert!(runs(&mut servers[1]));
     shell.commit_blocks(CLUSTER, 3..=3);
 

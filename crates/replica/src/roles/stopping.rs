@@ -1,15 +1,16 @@
 //! What a server that is about to stop does for its peers, and learns from them.
 
 use crate::{
+    peer::Links,
     raft::Host,
     roles::{control::overview::statuses, voter},
     schema::{consensus::are_majority, load_reports::SILENCE},
+    state::last_words::Word,
 };
-use forkwood_proto::proto::ServerStatus;
 use forkwood_trees::ServerId;
 use futures::{StreamExt, future::join_all, stream};
 use std::time::Duration;
-use tokio::time::{error::Elapsed, timeout};
+use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_millis(500);
 const ASKED_AT_ONCE: usize = 4;
@@ -27,25 +28,34 @@ pub async fn make_way(node: &Host) {
 pub async fn any_stays(node: &Host, mut others: Vec<ServerId>) -> bool {
     let was_ready = |id| node.load_reports.of(id, SILENCE).is_some_and(|it| it.is_ready);
     others.sort_by_key(|&id| !was_ready(id));
-    let stays = async |id| match status_of(node, id).await {
-        Ok(status) => status.is_some_and(|it| !it.draining),
-        Err(_only_busy) => was_ready(id),
-    };
+    let stays = async |id| word_of(node, id).await.stays;
     stream::iter(others).map(stays).buffer_unordered(ASKED_AT_ONCE).any(async |it| it).await
 }
 
 /// Whether the chain would halt without this voter, only because another has yet to catch up.
 pub async fn stands_in(node: &Host) -> bool {
     let voters = node.applier.position().voters.clone();
-    let ask = async |id| Some((id, status_of(node, id).await.ok()??));
-    let others = voters.voter_ids().filter(|&id| id != node.me.id);
-    let answers = Vec::from_iter(join_all(others.map(ask)).await.into_iter().flatten());
-    let would_do = |counts: fn(&ServerStatus) -> bool| {
-        are_majority(&voters, |id| answers.iter().any(|(it, status)| it == id && counts(status)))
+    let ask = async |id| (id, word_of(node, id).await);
+    let words = join_all(voters.voter_ids().filter(|&id| id != node.me.id).map(ask)).await;
+    let would_do = |counts: fn(&Word) -> bool| {
+        are_majority(&voters, |id| words.iter().any(|(it, word)| it == id && counts(word)))
     };
-    !would_do(ServerStatus::serves) && would_do(|it| it.serves() || it.joining && !it.draining)
+    !would_do(|it| it.serves) && would_do(|it| it.serves || it.joins)
 }
 
-async fn status_of(node: &Host, id: ServerId) -> Result<Option<ServerStatus>, Elapsed> {
-    Ok(timeout(PATIENCE, statuses(node, vec![id])).await?.remove(&id).and_then(Result::ok))
+/// A call that fails says nothing of the peer, unless its host says that nothing listens. So its last
+/// word stands, or else its last load report, until it has been silent for long.
+async fn word_of(node: &Host, id: ServerId) -> Word {
+    let asked = timeout(PATIENCE, statuses(node, vec![id])).await;
+    let reported = || {
+        let is_ready = node.load_reports.of(id, SILENCE)?.is_ready;
+        Some(Word { stays: true, serves: is_ready, joins: !is_ready })
+    };
+    match asked.ok().and_then(|mut answers| answers.remove(&id)) {
+        Some(Ok(status)) => node.last_words.note(id, status.into()),
+        Some(Err(error)) if error == Links::refused_by(id) => {
+            node.last_words.note(id, Word::default())
+        }
+        _ => node.last_words.of(id).or_else(reported).unwrap_or_default(),
+    }
 }

@@ -1,5 +1,6 @@
 //! What the tasks of one replica share in memory. [`node::Node`] holds all the rest.
 
+pub mod last_words;
 pub mod node;
 pub mod oversight;
 pub mod presence;

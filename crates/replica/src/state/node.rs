@@ -12,6 +12,7 @@ use crate::{
     peer::{Health, Links},
     schema::{consensus::Leadership, load_reports::LoadReports},
     state::{
+        last_words::LastWords,
         oversight::Oversight,
         presence::Presence,
         read_index::ReadIndex,
@@ -45,6 +46,7 @@ pub struct Node {
     /// Read it by [`Node::presence`].
     pub presence: watch::Sender<Presence>,
     pub load_reports: LoadReports,
+    pub last_words: LastWords,
     pub round_trips: Mutex<RoundTrips>,
     pub roster: HeardRoster,
     pub oversight: Mutex<Oversight>,
@@ -120,6 +122,7 @@ impl Node {
             applier,
             read_index: ReadIndex::default(),
             load_reports: LoadReports::default(),
+            last_words: LastWords::default(),
             round_trips: Mutex::default(),
             roster: HeardRoster::default(),
             oversight: Mutex::default(),

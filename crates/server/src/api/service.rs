@@ -108,6 +108,12 @@ impl Service {
             Some(Asked::Revoke(name)) => return self.0.revoke(name, caller).await,
             Some(Asked::Drain(draining)) => {
                 self.0.check_has_caught_up()?;
+                if !draining && self.0.replica.is_stopping() {
+                    return Err(Code::InvalidArgument.because(format!(
+                        "server {} has been told to stop, and serves again only once it is started",
+                        self.0.config.id
+                    )));
+                }
                 let mut drains = self.0.drains.lock();
                 if drains.insert(attempt) {
                     self.0.set_draining(draining);
