@@ -26,7 +26,7 @@ All were reasoned, and only the chosen ones were built.
 
 | Question | Chosen | What lost, and why |
 |---|---|---|
-| When a volume is barred | On any member's word | **Just before applying the entry,** as the study had it. A voter logs entries long before it applies them, and an empty server copies a state without applying any. Either could go back to the old program with bytes that it would call damage |
+| When a volume is barred | On any member's word, if [both show the same founding](bugs/stray-founder-raises-the-cluster.md) | **Just before applying the entry,** as the study had it. A voter logs entries long before it applies them, and an empty server copies a state without applying any. Either could go back to the old program with bytes that it would call damage |
 | Peers at different versions | A caller that lags is answered, in the form that it asked in | **Demanding the same, and retrying.** Every message would have one form. But servers apply the entry milliseconds apart, and a round to a holder that is ahead would fail in mid-slot |
 | A server that goes back after the check | It stops before the entry, which every program can read | **A second phase, in which each server promises.** A promise would have to bar the volume, so a refused raise would have ended going back. And a snapshot forgets it |
 | A dead server | The raise waits until it is removed or replaced | **Going on without it** is safe, as the last row shows. But it could then return only with a new program, which its operator should decide |

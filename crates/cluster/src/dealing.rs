@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use forkwood_control::{FirstHolders, Settings, Site};
 use forkwood_server::{Member, Role};
+use forkwood_store::ClusterVersion;
 use forkwood_trees::ExtentLevel;
 
 /// Most clusters have this many zones, whatever their number of copies.
@@ -49,6 +50,7 @@ impl Dealing {
         };
         let width = count.div_ceil(copies.into()).max(1).try_into()?;
         Ok(FirstHolders {
+            version: Some(ClusterVersion::NEWEST.0),
             extent_level: self.extent_level,
             settings: Settings { copies, width, ..default },
             holders: holders.into_iter().zip(zones).map(site).collect(),

@@ -24,6 +24,9 @@ pub struct FirstHolders {
     /// Whether the cluster goes on from a lost one's data, so that no founder may begin at block 0.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_restored: bool,
+    /// The cluster's first version, so that a founder with a later program founds the same cluster.
+    /// Without it, that is the oldest which the program supports.
+    pub version: Option<u32>,
     /// Where the founders exchange a seed's roots, if nobody has hashed it beforehand.
     pub gatherer: Option<String>,
     /// What each holder has room for, if the operator has said so.

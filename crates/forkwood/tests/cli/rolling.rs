@@ -324,3 +324,28 @@ fn each_volume_is_barred_by_itself_and_stays_so() {
         }
     }
 }
+
+#[test]
+fn a_founder_takes_the_version_that_init_wrote_and_refuses_one_that_it_does_not_know() {
+    let (shell, [voter]) = (Shell::new(), free_addresses());
+    shell.ok(&format!("init --dir c --voters {voter}"));
+    let (file, found) = ("c/node-1/first-holders.toml", "found --config c/node-1/server.toml");
+    let written = shell.read(file);
+    let own = format!("version = {}", forkwood_store::ClusterVersion::NEWEST);
+    shell.write(file, written.replace(&own, "version = 99"));
+    shell.fails(found, &["needs Forkwood 0.99"]);
+    shell.write(file, written);
+    shell.ok(found);
+}
+
+#[test]
+#[ignore = "needs a second program"]
+fn a_follower_that_is_founded_late_with_the_next_program_joins() {
+    let (shell, [a, b, c, follower]) = (Shell::new(), free_addresses());
+    let init = format!("init --dir c --voters {a},{b},{c} --followers {follower}");
+    shell.using(Old.path()).ok(&init);
+    let _voters = shell.found_and_serve("c").map(Running);
+    shell.using(New.path()).ok("found --config c/node-4/server.toml");
+    let _follower = Running(shell.serve("c/node-4"));
+    eventually("it has joined", || ready_servers(&shell, "c/client.toml") == 4);
+}

@@ -16,7 +16,9 @@ use std::sync::Arc;
 /// A founder's first position, and the command that it is saved with.
 pub fn first_step(config: &ReplicaConfig, store: &Store) -> Result<(Position, Command)> {
     if store.stamp().is_empty() {
-        return Ok((Position::founding(config, store, ClusterVersion::NEWEST)?, Command::Nothing));
+        let version = config.first_holders.version.map_or(ClusterVersion::OLDEST, ClusterVersion);
+        version.check_is_supported("the cluster that `init` wrote")?;
+        return Ok((Position::founding(config, store, version)?, Command::Nothing));
     }
     let (before, next) = (Position::from_stamp(&store.stamp())?, store.chain().next_number);
     // A restore raises nothing, so the program before this one can still run the new cluster.

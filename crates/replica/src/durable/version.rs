@@ -2,6 +2,9 @@
 //!
 //! A raise is committed before anyone speaks of it, so any member's word will do. The server records
 //! it before it looks at what came with that word, so no earlier program meets those bytes.
+//!
+//! Only the same founding shows a member. So a server without a state takes the word of those alone
+//! whom it calls, and nobody takes its word.
 
 use crate::ReplicaConfig;
 use forkwood_store::{ClusterVersion, raise_version};

@@ -73,6 +73,11 @@ impl PeerService {
         self.answerer.links().config.store.version.get()
     }
 
+    /// What a reply says of the version, which its caller takes for the cluster's.
+    fn vouched_version(&self) -> ClusterVersion {
+        if has_state(self.answerer.links()) { self.version() } else { ClusterVersion::FIRST }
+    }
+
     pub(crate) async fn serve(&self, envelope: Envelope) -> Result<Bytes> {
         self.answer(&envelope, Recipient::Server, envelope.body.clone()).await
     }
@@ -84,6 +89,8 @@ impl PeerService {
         // A query leaves nothing on the disk, and must not wait for it.
         if recipient == Recipient::Server
             && said > self.version()
+            && has_state(links)
+            && !caller.founding.is_empty()
             && self.answerer.believes(from, name)
             && let Err(error) = version::hear(&links.config, said).await
         {
@@ -94,6 +101,11 @@ impl PeerService {
             let mut padding = &body[..];
             let request = codec::take("a peer's request", &mut padding)?;
             self.answerer.screen(from, name, &request)?;
+            // These two store nothing, and tell it whom to call.
+            let is_greeting = matches!(request, Request::Hail { .. } | Request::Introduce { .. });
+            if said > self.version() && !has_state(links) && !is_greeting {
+                return Err(unfit(links, "it has yet to hear the cluster's version from a voter"));
+            }
             full_packets::pad(self.answerer.clone().answer(from, request).await?, padding.len())
         } else {
             // Queries give out state, as a store's other requests do.
@@ -126,7 +138,11 @@ impl Peer for PeerService {
                 codec::copying(pieces.len() * PIECE_BYTES, move || pieces.concat()).into();
         }
         let data = service.reply(envelope).await?;
-        Ok(Response::new(Piece { total_bytes: data.len() as u64, data, version: self.version().0 }))
+        Ok(Response::new(Piece {
+            total_bytes: data.len() as u64,
+            data,
+            version: self.vouched_version().0,
+        }))
     }
 
     async fn fetch(
@@ -135,10 +151,14 @@ impl Peer for PeerService {
     ) -> Result<Response<Self::FetchStream>, Status> {
         let service = self.for_caller(request.extensions().get().cloned());
         let data = service.reply(request.into_inner()).await?;
-        let (total_bytes, version) = (data.len() as u64, self.version().0);
+        let (total_bytes, version) = (data.len() as u64, self.vouched_version().0);
         let pieces = pieces(data).map(move |data| Ok(Piece { total_bytes, data, version }));
         Ok(Response::new(stream::iter(pieces).boxed()))
     }
+}
+
+fn has_state(links: &Links) -> bool {
+    !links.position.borrow().founding.is_empty()
 }
 
 fn admit(links: &Links, envelope: &Envelope) -> Result<()> {
@@ -165,7 +185,12 @@ fn check_versions(links: &Links, caller: &Envelope) -> Result<()> {
         Err(unfit(links, &error.message))
     } else if at > newest || said.max(oldest) < ClusterVersion::OLDEST {
         // A caller that only lags learns the version from this, and its next call passes.
-        Err(Code::PermissionDenied.because(at.needs(version::CLUSTER)))
+        let needs = at.needs(version::CLUSTER);
+        Err(if has_state(links) {
+            Code::PermissionDenied.because(needs)
+        } else {
+            unfit(links, &needs)
+        })
     } else if at < oldest {
         Err(Code::PermissionDenied.because(format!(
             "the cluster has yet to reach version {oldest}: run Forkwood {} until it has",

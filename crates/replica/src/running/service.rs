@@ -274,9 +274,29 @@ mod tests {
         assert!(service.reply(good).await.is_ok());
     }
 
+    /// Gives the server a founding, and returns that.
+    fn found(node: &Host) -> Bytes {
+        node.applier.position.send_modify(|it| Arc::make_mut(it).founding = b"ours".into());
+        Bytes::from_static(b"ours")
+    }
+
+    #[tokio::test]
+    async fn no_word_on_the_version_counts_unless_both_show_the_same_founding() {
+        for (has_state, founding) in [(false, "stray"), (false, ""), (true, ""), (true, "stray")] {
+            let (node, service, good) = server();
+            has_state.then(|| found(&node));
+            let founding = founding.into();
+            let later = Envelope { version: 99, oldest: 98, newest: 99, founding, ..good.clone() };
+            assert!(service.reply(later).await.is_err());
+            assert_eq!(node.config.store.version.get().0, OWN);
+            assert!(service.reply(good).await.is_ok());
+        }
+    }
+
     #[tokio::test]
     async fn a_member_but_no_mirror_can_tell_a_server_that_it_is_too_old() {
         let (node, service, good) = server();
+        let good = Envelope { founding: found(&node), ..good };
         let later = Envelope { version: 99, oldest: 98, newest: 99, ..good.clone() };
         assert!(mirror::answer(&node, "m", &later.encode_to_vec()).await.is_err());
         assert!(service.reply(good.clone()).await.is_ok());
