@@ -39,6 +39,7 @@ async fn a_span_without_its_manifest_is_not_cut_where_a_read_has_failed() {
     // A second span begins after a gap, so that the store has no need of the first.
     let (history, aside) = (dir.path().join("archive"), dir.path().join("aside"));
     fs::rename(&history, &aside).unwrap();
+    options().claim(dir.path()).unwrap().end_history().unwrap();
     let store = Store::open(dir.path(), Options { archive: false, ..options() }).unwrap();
     commit(&store, 10).await;
     store.prune().await.unwrap();
