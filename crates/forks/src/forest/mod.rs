@@ -59,8 +59,8 @@ impl Forest {
         layers: &[Arc<Layer>],
     ) -> Result<Self> {
         let by_number = layers.iter().map(|layer| (layer.number(), layer.clone())).collect();
-        let layer_set = LayerSet { folded: base.folded(), layers: by_number };
-        layer_files.relink_maps(&layer_set)?;
+        let mut layer_set = LayerSet { folded: base.folded(), layers: by_number };
+        layer_files.relink_maps(&mut layer_set)?;
         let latest_writers = |(tree, spec): (TreeId, &TreeSpec)| {
             let latest_writers =
                 LatestWriters::new(spec.kind, base.size(tree), options.shortcut_bytes);

@@ -178,7 +178,8 @@ impl LayerFiles {
     /// Whether the file under the layer's name has what its mapping shows. That outlives the name.
     pub fn has(&self, layer: &Layer) -> bool {
         self.disk.open(&self.path(layer.number)).is_ok_and(|file| {
-            layer.map.as_ref().is_some_and(|map| file.is_behind(map))
+            // One that a reader has mended in memory has no mapping.
+            layer.map.as_ref().is_none_or(|map| file.is_behind(map))
                 || file.map().is_ok_and(|found| *found == layer.bytes[..])
         })
     }

@@ -81,21 +81,30 @@ impl LayerFiles {
     }
 
     /// What a start does before anything follows a link: it mends those of every map. On a disk that
-    /// is only read, it fails if one is astray. It blocks.
-    pub fn relink_maps(&self, layer_set: &LayerSet) -> Result<()> {
-        let mends = |layer: &Layer| -> Result<Vec<Mend>> {
+    /// is only read, it mends copies in memory of the layers that have one astray. It blocks.
+    pub fn relink_maps(&self, layer_set: &mut LayerSet) -> Result<()> {
+        let mends = |layer: &Layer, layer_set: &LayerSet| -> Result<Vec<Mend>> {
             layer.maps().map(|tree| layer.mends(tree, layer_set)).flatten_ok().collect()
         };
-        let layers = Vec::from_iter(layer_set.layers.values().sorted_by_key(|it| it.number()));
-        if self.is_read_only() {
-            // What cannot be worked out lies behind a link that is damaged, or is astray itself.
-            let check = |it: &&Arc<Layer>| it.check_none_is_astray(&mends(it).unwrap_or_default());
-            return layers.par_iter().try_for_each(check);
-        }
-        let is_right = |layer: &Layer| mends(layer).is_ok_and(|mends| mends.is_empty());
+        let mut layers = Vec::from_iter(layer_set.layers.values().cloned());
+        layers.sort_by_key(|layer| layer.number());
+        let is_right = |layer: &Layer| mends(layer, layer_set).is_ok_and(|it| it.is_empty());
         let first = layers.par_iter().position_first(|layer| !is_right(layer));
         for layer in &layers[first.unwrap_or(layers.len())..] {
-            self.mend(layer, mends(layer)?)?;
+            let mends = mends(layer, layer_set);
+            if !self.is_read_only() {
+                self.mend(layer, mends?)?;
+                continue;
+            }
+            // What cannot be worked out lies behind a damaged link, which no read passes either.
+            let mends = mends.unwrap_or_default();
+            if layer.check_none_is_astray(&mends).is_err() {
+                let mut bytes = layer.bytes.to_vec();
+                for (_, offset, record) in mends {
+                    bytes[offset..][..RECORD_BYTES].copy_from_slice(&record);
+                }
+                layer_set.layers.insert(layer.number(), Arc::new(Layer::parse(bytes.into())?));
+            }
         }
         Ok(())
     }

@@ -141,10 +141,10 @@ async fn links_that_an_earlier_repair_has_left_astray_are_named_by_verify_and_me
     let [Twin { store, dir }, wide] = twins(&history, 8, without_shortcuts).await;
     drop(store);
     std::fs::copy(layer_file(&wide.dir, 2), layer_file(&dir, 2)).unwrap();
-    let read_only = Store::open(dir.path(), options(Disk::read_only())).map(drop);
-    for fault in [read_only, Store::verify(dir.path(), &|_, _| ()).map(drop)] {
-        assert_eq!(fault.unwrap_err().message, "a link in layer 3 leads to a wrong node");
-    }
+    let read_only = Options { shortcut_bytes: 0, ..options(Disk::read_only()) };
+    history.check(&Store::open(dir.path(), read_only).unwrap(), 1).await;
+    let fault = Store::verify(dir.path(), &|_, _| ()).unwrap_err();
+    assert_eq!(fault.message, "a link in layer 3 leads to a wrong node");
     history.check(&Store::open(dir.path(), without_shortcuts(dir.path())).unwrap(), 1).await;
     Store::verify(dir.path(), &|_, _| ()).unwrap();
 }
