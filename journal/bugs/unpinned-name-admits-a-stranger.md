@@ -10,6 +10,8 @@
 
 **Tests.** `nameless_certificates::the_name_of_a_member_that_has_been_down_since_the_upgrade_admits_nobody` failed before. The unit tests in `known_revocations.rs` now expect a caller's refusal in five places where they expected its admission.
 
+`an_upgraded_cluster_admits_nameless_certificates_only_with_its_members_keys` failed once in CI. It tried the late follower's key as soon as that was ready, and by reading, reached a voter that had neither dialled it nor applied its pin. It now waits for the key to be admitted.
+
 **Cost.** A follower with a nameless certificate that no voter can dial must be renewed at the upgrade. Before, it had to be only if its name was not `node-ID`.
 
 **What is left.** A key of the same authority that answers at the dead member's own address is taken for that member. No earlier release logged its key, so nothing can tell the two apart.

@@ -67,7 +67,8 @@ fn an_upgraded_cluster_admits_nameless_certificates_only_with_its_members_keys()
     }
     servers.push(serve(4));
     until_ready(&shell, 4);
-    shell.ok(tip_as(&shell, "c", "c/node-4/own"));
+    // It is ready once the server that it asks has met it, and the others wait for its pin.
+    eventually("its key is admitted", || admits(&shell, "c", "c/node-4/own"));
 
     servers.iter_mut().for_each(kill);
     let mut servers = [1, 2, 3, 4].map(serve);

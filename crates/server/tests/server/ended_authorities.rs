@@ -84,6 +84,8 @@ async fn a_client_outlasts_an_authority_that_is_renewed_in_time() {
         let is_in = async || stay_connected(&config.servers[0], guest.clone()).await.is_some();
         until(async || is_in().await || SystemTime::now() > end).await;
         let client = connect(&config, guest).await.ok()?;
+        // Only a call opens the connection that stays.
+        client.tip().await.ok()?;
         fs::write(&ca, read(&ca) + &other.renewed).unwrap();
         (SystemTime::now() + Duration::from_secs(10) < end).then_some((client, end))
     });
