@@ -1,15 +1,13 @@
 //! The layers of blocks that have no verdict yet, finished or still being made.
 
-use crate::block::Groups;
 use crate::weight::Weight;
 use forkwood_sched::{self as sched, Background};
 use forkwood_state::keys::PreparedKeys;
 use forkwood_state::layer::digest::LayerDigest;
 use forkwood_state::layer::files::StagedFile;
 use forkwood_state::layer::write::TreeBody;
-use forkwood_state::record::group_leaves;
-use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeKind, TreeState};
-use futures::future::{FutureExt, OptionFuture, try_join_all};
+use forkwood_trees::{BlockNumber, Parent, ProposalId, Result, TreeState};
+use futures::future::{FutureExt, OptionFuture};
 use parking_lot::Mutex;
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -55,27 +53,6 @@ impl Draft {
             Self { bodies, digest, is_proved: false, is_confirmed, staged }
         };
         sched::run_by_cost(groups, finish).await
-    }
-
-    /// One layer for all of `drafts`, each of which follows the one before. It takes every group of
-    /// which they cannot tell for changed, so it counts only if a proved one has its digest.
-    pub async fn merge_by_guess(drafts: Vec<Arc<Self>>) -> Result<Self> {
-        let nothing = vec![Arc::default(); drafts[0].bodies.len()];
-        Self::merge(drafts, nothing).await
-    }
-
-    /// `old` has, for each tree, some groups as they were before the first of `drafts`.
-    pub(crate) async fn merge(drafts: Vec<Arc<Self>>, old: Vec<Arc<Groups>>) -> Result<Self> {
-        let merge_tree = |(tree, old): (usize, Arc<Groups>)| {
-            let drafts = drafts.clone();
-            let groups: usize = drafts.iter().map(|it| it.bodies[tree].positions.len()).sum();
-            sched::run_by_cost(16 * groups, move || {
-                let bodies = Vec::from_iter(drafts.iter().map(|it| &it.bodies[tree]));
-                let width = group_leaves(TreeKind::IndexedMap);
-                TreeBody::merge(&bodies, |position| Some(old.get(position, width)?.1))
-            })
-        };
-        Ok(Self::new(try_join_all(old.into_iter().enumerate().map(merge_tree)).await?).await)
     }
 
     /// For each tree, the positions of the groups that the draft changes.

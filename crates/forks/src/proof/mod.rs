@@ -6,6 +6,7 @@
 
 mod claim;
 mod confirm;
+mod merge;
 
 pub(crate) use claim::{Checked, Claim, share_count, shares};
 

@@ -96,7 +96,12 @@ impl Twins {
                 let is_padding = Item { key, value }.is_empty();
                 let refusal = view.put(MAP, key, value).err().map(|error| error.code);
                 assert_eq!(refusal, is_padding.then_some(Code::InvalidArgument));
-                self.plain.write(one(MAP, Item { key, value })).await.unwrap();
+                let clears = is_padding && self.plain_value(MAP, key).await != Some(Field::ZERO);
+                let written = self.plain.write(one(MAP, Item { key, value })).await;
+                assert_eq!(
+                    written.err().map(|it| it.code),
+                    clears.then_some(Code::InvalidArgument)
+                );
             }
             9..11 => {
                 let is_new = key.is_zero() || view.get(SET, key).await.unwrap().is_none();
