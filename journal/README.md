@@ -62,6 +62,8 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [memory-budgets](memory-budgets.md), [one-account](one-account.md) | How no client can run a server out of memory, or hold up another |
 | | [request-time](request-time.md) | How a server tells where a request's time went |
 | Storage | [layers-and-links](layers-and-links.md) | How a layer is the same bytes on every server |
+| | [links-that-are-astray](links-that-are-astray.md) | Why every start works the maps' links out again |
+| | [only-an-operator-ends-a-history](only-an-operator-ends-a-history.md) | What may end a history, and who owns a superblock |
 | | [shortcuts](shortcuts.md) | How to find a node's layer without following links |
 | | [base-layout](base-layout.md) | How to lay out the base, and fold into it in place |
 | | [folded-key-index](folded-key-index.md), [window-key-index](window-key-index.md) | How to find a low leaf in the base, and in 256 layers |
@@ -79,6 +81,10 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [restoring-from-survivors](restoring-from-survivors.md) | How a lost cluster's servers found a new one |
 | | [continuous-backups](continuous-backups.md) | How a backup stays current, and how several machines write one |
 | | [last-copies](last-copies.md), [lasting-copies](lasting-copies.md) | When a server that has data may be removed |
+| | [what-will-last](what-will-last.md) | One rule for readiness, drains and removals, and what reading a history costs |
+| | [what-a-success-leaves-out](what-a-success-leaves-out.md) | What a restore, `verify` and a followed backup are measured against |
+| | [refusing-and-freeing](refusing-and-freeing.md) | How no refusal of a block waits for what only a block would bring |
+| | [long-copies](long-copies.md) | What a copy keeps while it lasts |
 | | [inventories](inventories.md) | How removals, backups and restores know who has old blocks and witnesses |
 | | [limits-in-the-log](limits-in-the-log.md) | How a limit changes everywhere with no restart, and what becomes of the configs' own |
 | | [one-config](one-config.md) | How all servers of a kind share one read-only config, and how the voters file moves |
@@ -173,6 +179,9 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [long-faults](long-faults.md) | Full and hung disks, lost zones and holders, on real processes |
 | | [library-assumptions](library-assumptions.md) | Whether the libraries do what we assume |
 | | [local-clusters](local-clusters.md) | How tests start and stop real servers |
+| | [tests-without-retries](tests-without-retries.md) | How four tests wait for a condition again, and idle cores are forced on and off |
+| | [changed-tests-of-the-fixes](changed-tests-of-the-fixes.md) | Whether the tests that the later fixes of 0.6.0 changed are as strict |
+| | [standing-scripts](standing-scripts.md) | Which scripts of standing bugs CI runs, and what each gave |
 | | [quick-ci](quick-ci.md) | How the checks share the cores |
 | Code | [one-way-imports](one-way-imports.md) | How the modules were untangled and renamed |
 | | [six-crates](six-crates.md) | Where the store was cut into crates, and which words were kept |

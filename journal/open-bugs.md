@@ -13,7 +13,6 @@ Each was shown on real processes. None loses data or gives a wrong answer.
 - [A mirror that was stopped while the only voter was replaced does not get ready](bugs/stopped-mirror-misses-the-new-voter.md)
 - [Slots at 80% of their period can stay late](bugs/slots-stay-late-after-overload.md)
 - [Validators of a fork that was published again wait for its frozen server](bugs/extensions-wait-for-a-frozen-origin.md)
-- [After a refused promotion, the only archive cannot run as a follower again](bugs/refused-promotion-strands-the-only-archive.md)
 - [A builder's server that freezes within 0.2 s of its publish costs 1.4 to 2.7 s](bugs/frozen-builders-server-costs-over-the-limit.md), against a target of 1.5
 
 ## Recorded earlier, and not yet taken up
@@ -41,15 +40,10 @@ These are limits by design:
 These were only read, or seen once.
 
 - A voter that has given up its full store still reports that it cannot write while it copies.
-- Clients of 0.4.0 get an empty path for a misaligned batch, and cannot ask for the unchecked one.
 - One failed read of its crowns leaves a kept holder failing `verify` until its next fold.
 - A whole base that 0.4.0 left unread beside a copied top is not used again. Unread parts that are folded further than that top are used only from a start after the top has passed them. The files stay until the holders have every extent.
 - `admin remove` of a stopped holder was twice seen to wait, just after a change of leader.
 - An emptied archive whose only donor has a damaged block is never ready, and its reason does not say why.
-- A holder that restarts while it waits for its successors forgets that wait. Without a drain, `status` shows a stopped holder's last heartbeat for up to 5 s.
-- Voters that lack the holders' layers, as former archives do, are ready. `admin lost` and the removal of a follower do not check who has those layers.
-- A Rust or Python `ExecutorView::at` that is opened during an outage may say `unavailable` for good.
-- A verifier that loads a 0.5.0 state's own genesis file refuses that state's padding, unless `aztec_padding` is added.
 - Holders of 0.4.0 start on data that 0.5.0 has used.
 - Extents twice stayed short after their holders had started under passing read errors.
 - If every copy of an extent loses its `crowns` while every voter needs it to replay its log, [the cluster waits for ever](bugs/wary-follower-takes-no-orders.md). This was shown, and is beyond the guarantees.
@@ -59,7 +53,6 @@ These were only read, or seen once.
 - A holder that the floor has passed fetches all its extents again, one at a time. With 86 small ones on a busy machine that took 49 s. This may be the one restart in 56 that was not ready after 30 s.
 - On a spread state, a server that is behind [never hashes steps](returning.md) in place of a slow layer. So it cannot catch up over a link that is too narrow for the layers.
 - A holder's SIGTERM [does not wait](safe-stop.md) for a twin that is not ready.
-- The layer of a block that was never published is made by one server, and the others take it on its digest. So only the audit would find a bit that flipped in that server's memory in between.
 - A healing holder's folds [wait for one whole merge](growing-under-load.md) of its index.
 - With 48,000 transfers, a builder on a machine with 40% of its time stolen spent 5 to 7 s outside its requests. It was not traced.
 - Once, at a machine's load of 300 to 430, holders' folds and fetches made almost no progress for 45 s, and healing missed the checker's 60 s. No answer was wrong, and the same seed healed in 15 s at a load of 90. Starved background work is suspected.
@@ -74,8 +67,21 @@ These were only read, or seen once.
 - With only three servers for validators, one [took 110 of 134](apart-and-wide.md#where-the-time-goes-wide) and one none.
 - A returning zone [added 0.64 s](returning.md#on-a-quiet-machine) in one of three quiet runs, against a target of 0.5. In another, every slot of its absence was slow.
 - A break that ends just before 5 s, or one of over 3 s with `resume_ms` under 5 s, can [still lose a plain fork](bugs/returning-server-loses-a-fork.md) whose commit is waiting.
-- After all servers have paused, `bench` once counted their whole CPU in one slot. Readings that are answered out of order look like a restart to it.
 - Idle servers once reported 137 to 250 MB of forks' memory in all, 35 s after the last slot.
-- An expired authority in `ca.pem` is never refused, since trust anchors have no dates.
 - Two volumes that were formatted in the same second can pass for one embedded store's directory.
 - A server that fetches or hashes more slowly than the chain writes [never arrives](bugs/passed-server-copies-again-and-again.md).
+- Without a drain, `status` shows a stopped holder's last heartbeat for up to 5 s.
+- The second hashing of a block whose shares are not dealt is [on the same machine](bugs/layer-rests-on-one-hashing.md), so it would miss a processor that repeats a mistake. A store that stands alone makes none.
+- A running server whose damaged layer an earlier release squashed, and which no peer has with the same body, [copies the state](bugs/mended-squash-gives-wrong-leaves.md). A mirror must be started afresh.
+- A copy keeps on its disk every layer that comes while it lasts. One that outlasts the pin budget can still [begin again at a reorg](bugs/rewinds-restart-the-copy.md).
+- An archive whose history's disk fills during a copy of the state fails reads by key until there is room.
+- A history that cannot be moved out of the data directory, as when that is a mount point, gets only a warning. `restore` refuses a source whose `archive` link leads nowhere.
+- An emptied fork server believes the first roster that it hears, and later logs all that it refuses. So a revoked key may get a sound name revoked, as [it did through a holder](bugs/holders-revoked-list-binds-nobody.md).
+- A draining server never `serves()`, so an election there can pass for being cut off. A `resume_ms` under 5 s can lose a fork early on a server that is catching up.
+- Switching between `expect_building` and `expect_no_building` can pile up tasks that keep connections warm.
+- An authority in `ca` that is not yet valid admits its certificates. It was seen.
+- A new archive was once ready almost at once, beside an only archive with one damaged block.
+- In an archive, two bodies of a block that an earlier release squashed can have equal lengths, and leave a wrong link that only `verify` finds.
+- The end of a long copy may cost a slower holder its extents.
+- An empty server believes the voters of its own config about the cluster's version, so a voter that was restored at a later version can spread it. A server with another founding says only "not in touch with a leader".
+- A stopping voter that has itself lost the leader does not stay for one that is catching up.
