@@ -43,7 +43,7 @@ The test was to find five of the bugs that were known at 0.5.0 (cd8b2a00), with 
 
 | Find | State |
 |---|---|
-| `verify` passes flipped bits in `base/top/T.nodes` of a spread cluster's backup (seed 83), in what look like records of incomplete nodes. A restore from it verifies. It also passes flips in slots that were never written, so the drill flips no zero byte | Stands, on both commits |
+| `verify` passes flipped bits in `base/top/T.nodes` of a spread cluster's backup (seed 83), in what look like records of incomplete nodes. A restore from it verifies. It also passes flips in slots that were never written, so the drill flips no zero byte | The first is [fixed](bugs/backup-is-left-half-folded.md). The second stands |
 | `found` takes an archive of a restored spread cluster without `first-holders.toml`, and it then waits for ever. Without that file the voter of a whole state does not know of a restored archive | [Fixed](bugs/found-without-first-holders.md). Until then the drill avoided the first and excused the second |
 | An archive of 0.2.0 that was down over the upgrade ran once, and then without its volume. Its blocks were called pruned (seed 4) | Seen once on 0.5.0, and passes on 7f0d6810 |
 

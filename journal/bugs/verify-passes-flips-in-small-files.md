@@ -16,6 +16,6 @@ There were three causes.
 
 **A sibling.** Any error in reading `receipt-key` made a new key. Now only a missing or damaged file does.
 
-**Not covered.** The unused bytes of a part's files (the padding of a set's page, and the gaps at its right edge) are still not checked. No start, read or restore looks at them, and to check them would need a repair of its own. `in_the_bytes_of_a_part_that_no_record_uses` is expected to fail. Nor are some bytes of a spread backup's top, as [the drill](../operator-generator.md) found. Those are records that a layer has replaced for every block that can be read: such a backup keeps layers from before its window, and the base is checked as at the window's first block. In one with 14 layers, 21 of 42 flips in one tree's top passed, and none in the same cluster's backup in shares. `verify` now says that it checks neither kind. No check of them has been tried. A flip that hits the top's gaps while a fold is under way shows only after that fold.
+**Not covered.** The unused bytes of a part's files (the padding of a set's page, and the gaps at its right edge) are still not checked. No start, read or restore looks at them, and to check them would need a repair of its own. `in_the_bytes_of_a_part_that_no_record_uses` is expected to fail. Nor are some bytes of a spread backup's top, as [the drill](../operator-generator.md) found. That came from [a fold in the backup](backup-is-left-half-folded.md). A store that has stopped in a fold still has records that a layer has replaced. `verify` says that it checks neither kind. A flip that hits the top's gaps while a fold is under way shows only after that fold.
 
 **Tests.** `cli::small_files`, which flips bits in every file of up to 300 bytes of a voter, an archive, a mirror, a holder, a share and a followed backup; and the unit test in `note.rs`.

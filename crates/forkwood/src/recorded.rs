@@ -9,7 +9,8 @@ pub const FILE: &str = "backup-inventory.json";
 /// Lists the files of a backup's copy as they were when it was first followed.
 pub const FOLLOWED_FILES: &str = "followed-files.json";
 
-/// Opens the copy in `dir`, which `options` have claimed, only to read it.
+/// Opens the copy in `dir`, which `options` have claimed, only to read it. A writer would begin a
+/// fold, and leave it half done.
 pub fn open(dir: &Path, options: &Options) -> Result<Store> {
     let reading = Options { disk: options.disk.reader(), archive: false, ..options.clone() };
     Ok(Store::open_as_donor(dir, reading)?)

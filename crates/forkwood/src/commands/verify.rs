@@ -42,7 +42,7 @@ impl Args {
         }
         output::line(
             "Not checked: the bytes of the base that no block is read from. Those are padding, gaps, \
-             and records that a layer has replaced.",
+             records that a layer has replaced, and files that a fold has left unused.",
         )
     }
 }

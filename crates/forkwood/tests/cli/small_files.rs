@@ -70,6 +70,17 @@ fn in_a_spread_cluster_and_its_shares() {
 }
 
 #[test]
+fn in_a_whole_backup_that_has_layers_from_before_its_window() {
+    let shell =
+        Shell::with_cluster("--voters 1 --holders 1 --copies 1 --leaves 25000 --history-blocks 2");
+    shell.commit_blocks(CLUSTER, 1..=6);
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    shell.ok("cluster down --dir c");
+    assert!(shell.path("b/layers/1").exists());
+    assert_flips_are_found(&shell, "b", &[], &["top/0.nodes", "top/1.nodes"]);
+}
+
+#[test]
 fn an_idle_voter_mends_its_own() {
     let shell = Shell::with_cluster("--voters 1");
     let raft = shell.path("c/node-1/data/raft");

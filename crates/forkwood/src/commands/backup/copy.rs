@@ -71,8 +71,7 @@ pub async fn copy(client: &Client, to: &Path, choice: Choice) -> Result<()> {
     });
     let (tip, uncopied, unwitnessed) = copied.await?;
     left_out.extend(uncopied.ranges());
-    let record =
-        async { recorded::write(&Store::open(to, options.clone())?, to, &options.disk).await };
+    let record = async { recorded::write(&recorded::open(to, &options)?, to, &options.disk).await };
     record.await.with_context(incomplete)?;
     claim.finish()?;
     let history = Vec::from_iter(history::blocks_of(&lenders).without(&uncopied).ranges());
