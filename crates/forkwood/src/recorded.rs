@@ -1,6 +1,7 @@
 //! A backup's record of its old blocks and witnesses, since a listing cannot show what has gone.
 
 use anyhow::{Context, Result, ensure};
+use forkwood_access::stopped::reading;
 use forkwood_disk::Disk;
 use forkwood_store::{BlockSet, Inspected, Options, Stock, Store};
 use std::path::Path;
@@ -39,6 +40,21 @@ pub fn read(dir: &Path) -> Result<Option<Stock>> {
     }
     let stock = Disk::read_only().read_note(&path)?.map(|json| serde_json::from_slice(&json));
     stock.transpose().with_context(|| format!("{} is damaged", path.display()))
+}
+
+/// [`check`] for a directory that is to be founded, whose cluster will believe what it shows.
+pub async fn check_unfounded(dir: &Path) -> Result<()> {
+    if !Store::exists(dir) || Store::needs_upgrade(dir) {
+        return Ok(());
+    }
+    // The founding itself sees to these.
+    let found = Inspected::of(dir)?;
+    if found.unfinished.is_some() || found.has_lost_history()? {
+        return Ok(());
+    }
+    let Some(recorded) = read(dir)? else { return Ok(()) };
+    let checked = check(&Store::open_as_donor(dir, reading())?, &recorded).await;
+    checked.with_context(|| format!("{} is not as it was restored", dir.display()))
 }
 
 /// Fails unless the `copy` has just what was `recorded` of it.

@@ -1,7 +1,7 @@
 //! `forkwood found`: a founding server's state, from its config and a genesis.
 
 use crate::arguments::{default_history_blocks, history_blocks, read_genesis};
-use crate::output;
+use crate::{output, recorded};
 use anyhow::Result;
 use forkwood_access::progress;
 use forkwood_cluster::{Gatherer, Seeding, layout};
@@ -25,13 +25,14 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let config = ServerConfig::load(&self.config)?;
         crate::shares::check_is_a_store_at_most(&config.data_dir)?;
         if Store::exists(&config.data_dir) {
             forkwood_access::setup::check_is_this_users(&config.data_dir)?;
         }
         forkwood_access::setup::check_may_serve(&config.data_dir)?;
+        recorded::check_unfounded(&config.data_dir).await?;
         let beside_config = || self.config.with_file_name(layout::GENESIS_FILE);
         let genesis = read_genesis(&self.genesis.unwrap_or_else(beside_config))?;
         let (id, dir) = (config.id, config.data_dir.display());
@@ -92,6 +93,8 @@ impl Args {
         };
         forkwood_server::found_with(&config, first.clone(), create, check)?;
         drop(bar);
+        // From now on its log says what it has had.
+        config.store_options().disk.remove_all(&config.data_dir.join(recorded::FILE))?;
         output::line(format_args!(
             "Server {id} is founded in {dir}. Start it with `forkwood serve`."
         ))

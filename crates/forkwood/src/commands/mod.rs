@@ -129,7 +129,7 @@ impl Command {
             Self::Finalize(args) => args.run().await,
             Self::Init(args) => args.run().await,
             Self::Mirror(args) => args.run().await,
-            Self::Found(args) => args.run(),
+            Self::Found(args) => args.run().await,
             Self::Gather(args) => args.run().await,
             Self::Issue(command) => command.run().await,
             Self::Admin(command) => command.run().await,

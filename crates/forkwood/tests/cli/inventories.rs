@@ -312,6 +312,23 @@ fn a_backup_that_has_lost_a_span_or_a_witness_is_not_verified() {
 }
 
 #[test]
+fn nor_is_a_restored_archive_founded_that_has_lost_one() {
+    let shell = with_two_spans();
+    shell.ok(&format!("backup {CLUSTER} --to b"));
+    let [voter, archive] = free_addresses();
+    shell.ok(&format!("init --dir new --voters {voter}"));
+    shell.ok(&format!("issue server {archive} --archive --offline --dir new"));
+    shell.sh("new", "cp node-1/genesis.toml node-2/");
+    shell.ok("restore --from b --config new/node-2/server.toml");
+    let found = "found --config new/node-2/server.toml";
+    shell.sh("", "mv new/node-2/data/archive/0 span");
+    shell.fails(found, &["has lost blocks 0 to 7"]);
+    shell.sh("", "mv span new/node-2/data/archive/0");
+    shell.ok(found);
+    assert!(!shell.path("new/node-2/data/backup-inventory.json").exists());
+}
+
+#[test]
 fn a_backup_leaves_out_only_the_damaged_part_of_a_history() {
     let shell = with_archives(1);
     let reads =

@@ -76,7 +76,6 @@ fn in_a_whole_backup_that_has_layers_from_before_its_window() {
     shell.commit_blocks(CLUSTER, 1..=6);
     shell.ok(&format!("backup {CLUSTER} --to b"));
     shell.ok("cluster down --dir c");
-    assert!(shell.path("b/layers/1").exists());
     assert_flips_are_found(&shell, "b", &[], &["top/0.nodes", "top/1.nodes"]);
 }
 

@@ -175,7 +175,8 @@ fn an_archive_that_is_behind_the_furthest_survivor_gives_the_blocks_of_its_windo
     shell.ok(&format!("rewind --to 7 --yes {CLUSTER}"));
     shell.commit_blocks(CLUSTER, 9..=20);
     kill_after(&shell, 1, 20);
-    shell.ok("restore --from c/node-1/data c/node-2/data --data gathered");
+    let restore = "restore --from c/node-1/data c/node-2/data --data gathered";
+    assert!(shell.ok(&format!("{restore} --allow-missing-history")).contains("blocks 9 to 15."));
     assert_eq!(shell.script("--data gathered", &reads), roots);
     shell.ok("verify --data gathered");
 }

@@ -140,7 +140,7 @@ async fn restore(
         }
         donors.copy_to(&target.dir, &target.options, keeps_holders).await?;
         left_out = donors.left_out(&target.options, allowed).await?;
-        if target.is_whole() {
+        if target.options.archive {
             donors.record(&target.dir, &target.options).await?;
         }
     } else if has_share && donors.is_behind() {

@@ -31,11 +31,6 @@ impl Target {
         Ok(Self { dir: config.data_dir.clone(), options, config: Some(config), first })
     }
 
-    /// Whether it was named by `--data`, and so may be a backup.
-    pub fn is_whole(&self) -> bool {
-        self.config.is_none()
-    }
-
     pub fn has_chain(&self) -> bool {
         let member = self.config.as_ref().and_then(|config| config.member().ok());
         member.is_none_or(|member| member.role != Role::Holder)
