@@ -22,7 +22,7 @@ A doubt therefore counts against both sides: a leaver may have the block, and on
 
 **A wrong guess.** A whole file of another chain's block was at first called damaged. `verify` then refused histories that had outlived their chain. It now counts as absent.
 
-**What stands.** Damage counts only once a read or the scrub has met it, so a history is now [read before it is relied on](what-will-last.md). `status` takes the blocks before the oldest known order for those of a release before 0.4.0, so only a backup names the oldest orders if they are deleted. `backup --allow-missing-history` leaves out all of an archive that has a fault, and not just its damaged blocks. An archive whose promotion to a voter is given up leaves the members unchecked, though its data stays.
+**What stands.** Damage counts only once a read or the scrub has met it, so a history is now [read before it is relied on](what-will-last.md). `status` takes the blocks before the oldest known order for those of a release before 0.4.0, so only a backup names the oldest orders if they are deleted. `backup --allow-missing-history` leaves out all of an archive that has a fault, and not just its damaged blocks.
 
 ## Tests that changed
 

@@ -11,6 +11,8 @@
 | Which old blocks will outlast another server? | `Store::lasting`: the sound ones, up to a tip that it syncs before it answers | Drains and removals |
 | Has it all that the log says it keeps? | `Replica::lack` for a fork server, and `Dues::lack` for a holder | `/ready`, `status`, the metric, gRPC's health, and a backup's choice of donor |
 
+`admin lost` asks nothing, since [it deletes nothing](bugs/voter-without-layers-is-ready.md).
+
 ## Options
 
 | Question | Chosen | Not chosen |
@@ -23,6 +25,25 @@
 | When a reading is fresh enough for a command | One that is under way, or ended less than its own length ago | A new pass for each attempt never ends for a history that outlasts the command's ten minutes |
 | How the map remembers whom a fetch replaces | It keeps that holder's holding, without a seat, until the extent has all its copies again | A new field would change the stored map and the log's entries |
 | A voter that has lost its history | The archives' own rule, with nothing on its side: it is unready if another archive has old blocks | Always unready: an only archive that is emptied has nothing to wait for either |
+
+## Costs
+
+An archive serves at once after a restart, and is ready when one thread has read its history. These are three restarts each, of the debug build, on three cores of a machine at a load of 75, with a first state of a million leaves a tree:
+
+| History | Page cache | The reading, s | From start to ready, s |
+|---|---|---|---|
+| 120 MB, with 1,500 small blocks | Warm | 0.26 to 0.31 | 0.43 to 0.46 |
+| | Dropped | 0.94 to 1.16 | 1.05 to 1.33 |
+| 828 MB, with 150 large ones more | Warm | 1.38 to 2.14 | 1.49 to 2.30 |
+| | Dropped | 2.33 to 2.79 | 2.48 to 2.95 |
+
+So a restart was ready in about 0.15 s, and now takes a further 3 s a gigabyte, which would be 50 minutes a terabyte. A release build and a large history were not measured. A drain or a removal of an archive waits as long for its twins, and 5 s for one that is silent. A follower archive's drain now needs a leader, or `--force`.
+
+Two requests between stores and one entry of the log are new, and a holder's briefing has changed. No stored bytes have.
+
+## Before and after
+
+LINES
 
 ## What stands
 

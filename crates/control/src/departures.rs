@@ -2,10 +2,10 @@
 
 use crate::entry::Entry;
 use crate::heartbeat::Have;
-use crate::map::Holding;
+use crate::map::{Holding, Stage};
 use crate::plan::unplaceable;
 use crate::situation::Situation;
-use forkwood_trees::{Code, Result, ServerId};
+use forkwood_trees::{Code, ExtentId, Result, ServerId};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Situation<'_> {
@@ -92,15 +92,34 @@ impl Situation<'_> {
             ));
         }
         self.check_all_can_be_read(holder)?;
-        // A holder that a restored cluster has yet to assign anything strands nothing, but may be needed.
-        if self.map.is_unassigned() && !unplaceable(Situation { map: &map, ..self }).is_empty() {
+        self.check_is_no_former_holder(holder)
+    }
+
+    /// A removal ends when the map lists nothing on the leaver. A restored cluster's map lists only
+    /// what it has heard of, so a holder whose disk is missing passes for a spare. Neither may go
+    /// until the copies that it may have had are made.
+    fn check_is_no_former_holder(self, holder: ServerId) -> Result<()> {
+        if self.map.is_unassigned() {
             return self.refuse(format!(
-                "without server {holder} there is no room for {} copies of the restored extents; \
-                 start it with its disk, or another holder in zone {zone:?}",
-                map.settings.copies
+                "the restored cluster has yet to assign its extents, and server {holder} may be \
+                 needed for them; start the holders with their disks, or end the wait for those \
+                 with a lower `dead_after_ms`"
             ));
         }
-        Ok(())
+        let is_being_made_up = |&extent: &ExtentId| {
+            let all = self.map.holdings(extent);
+            all.iter().any(|it| it.copy.is_some() && it.stage == Stage::Filling)
+                && self.ready(extent).count() < self.map.settings.copies.into()
+        };
+        let is_empty = self.map.is_spread() && self.map.extents_of(holder).next().is_none();
+        let short = self.extents_at(self.map.floor.drop_to).into_iter().find(is_being_made_up);
+        short.filter(|_| is_empty).map_or(Ok(()), |extent| {
+            self.refuse(format!(
+                "{extent} has yet to get all its copies, and server {holder} may have one on a disk \
+                 that is not mounted; repeat this once no extent is short, or give up what it has \
+                 with --drop-copies"
+            ))
+        })
     }
 
     /// Refuses to let any server go while an extent has no copy that can be read. The map does not
@@ -120,19 +139,19 @@ impl Situation<'_> {
         ))
     }
 
-    /// Refuses to let a voter go unless most of the `next` voters have the layers that the holders
+    /// Refuses to let a fork server go unless `needed` of the `next` have the layers that the holders
     /// have yet to fold. If it `may_shed` a copy, that must only not be the last one that answers.
     pub fn check_layers_outlast(
         self,
         leaver: ServerId,
-        next: &BTreeSet<ServerId>,
+        (next, needed): (&BTreeSet<ServerId>, usize),
         may_shed: bool,
     ) -> Result<()> {
         let has_layers = |id| Some(!self.heartbeats.fresh(id)?.fork_server?.lacks_layers);
         let needed = match has_layers(leaver) {
             Some(false) => 0,
             known if may_shed => usize::from(known.is_some()),
-            _ => next.len() / 2 + 1,
+            _ => needed,
         };
         let lacking = Vec::from_iter(next.iter().filter(|&&id| has_layers(id) != Some(true)));
         if !self.map.is_spread() || next.len() - lacking.len() >= needed {

@@ -93,6 +93,8 @@ fn fold_to(now: Situation, overdue: Overdue, quorum: usize) -> BlockNumber {
     let to = saved.chain(is_copied.then_some(from.max(overdue.pins))).fold(unpinned, Ord::min);
     // A base that has restarted may lend only a later block, and its takers wait for that.
     let is_due = quorum == 0 || to.0 >= from.0 + BATCH_BLOCKS || overdue.half > from;
+    // A voter that has folded further is not ready meanwhile, even if no more blocks come.
+    let is_due = is_due || lacks_layers(now);
     if to > from && is_due { newest_held(now, quorum, to).max(from) } else { from }
 }
 

@@ -166,18 +166,27 @@ fn a_drained_spare_is_the_last_choice_as_a_successor() {
 }
 
 #[test]
-fn a_restored_cluster_keeps_an_empty_holder_that_it_has_no_room_without() {
+fn a_restored_cluster_keeps_an_empty_holder_until_the_others_have_every_copy() {
     let (mut world, [id, ..]) = three_holders();
     world.restore(world.map.clone(), world.chain.clone());
     world.holder(id).disk = <_>::default();
     world.run(MINUTE);
     assert!(world.map.is_unassigned());
     let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
-    assert!(refusal.message.contains("no room for 3 copies"), "{refusal}");
-    world.add_holder(world.holders[&id].site.zone.parse().unwrap());
+    let zone = world.holders[&id].site.zone.parse().unwrap();
+    world.add_holder(zone);
     world.run(MINUTE);
-    assert!(world.map.is_unassigned());
-    world.situation().check_may_retire(id).unwrap();
+    // Whichever of the two gets the extents, the other is the one that may have had them.
+    let (spare, mut removed) = (*world.holders.keys().last().unwrap(), None);
+    world.run_until(4 * HOUR, |world| {
+        let may_go = |id: &ServerId| {
+            world.situation().check_may_retire(*id).is_ok() && !world.in_use().contains(id)
+        };
+        removed = [id, spare].into_iter().find(may_go);
+        removed.is_some()
+    });
+    assert_eq!(world.fewest_copies(|other| Some(other) != removed), 3);
+    assert!(refusal.message.contains("has yet to assign"), "{refusal}");
 }
 
 #[test]
@@ -190,7 +199,7 @@ fn or_one_that_its_new_leader_has_yet_to_hear() {
     world.run(MINUTE);
     assert!(world.map.is_unassigned());
     let refusal = world.situation().check_may_retire(id).expect_err("it may retire");
-    assert!(refusal.message.contains("no room for 3 copies"), "{refusal}");
+    assert!(refusal.message.contains("has yet to assign"), "{refusal}");
 }
 
 fn lack(world: &World, id: ServerId) -> Option<String> {
@@ -237,4 +246,13 @@ fn nor_is_one_whose_extents_are_of_another_chain() {
     world.add_holder(world.holders[&id].site.zone.parse().unwrap());
     world.run_until(4 * HOUR, |world| lack(world, id).is_none());
     assert_eq!(world.fewest_copies(|_| true), 3);
+}
+
+#[test]
+fn the_floor_does_not_wait_for_a_batch_while_a_voter_lacks_its_layers() {
+    let (mut world, _) = three_holders();
+    world.run_until(HOUR, |world| world.chain.oldest == world.map.floor.fold_to.0 + 2);
+    world.has_builders = false;
+    world.chain.servers[1].report.lacks_layers = true;
+    world.run_until(MINUTE, |world| world.layers() == 0);
 }

@@ -189,3 +189,34 @@ fn a_holder_that_is_stopped_right_after_its_drain_is_not_shown_as_ready() {
     let row = &shell.status()["servers"][1];
     assert!(row["id"] == 2 && row["ready"] != true, "{row}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_without_the_holders_layers_are_not_ready_and_do_not_let_a_follower_go() {
+    let shell = Shell::with_cluster("--followers 1 --holders 3 --leaves 20000 --history-blocks 2");
+    shell.until_spread_over(5..=7);
+    (8..=9).for_each(|_| drop(shell.ok("cluster add --dir c --archive")));
+    shell.ok(&format!("admin set lease_ms=300000 {CLUSTER}"));
+    let client = forkwood_access::target::connect(&shell.path("c/client.toml")).await.unwrap();
+    let holds_the_floor = client.on(4).fork(None).await.unwrap();
+    shell.commit_blocks(CLUSTER, 1..=6);
+    let _voters = [(1, 8), (2, 9)].map(|(old, id)| {
+        until_status(&shell, id, "folded", json!(5));
+        shell.kill(&format!("c/node-{id}/pid"));
+        let (voter, address) = serve_as_voter(&shell, &format!("c/node-{id}"));
+        shell.ok(&format!("admin replace-voter {old} {id} {address} --drop-copies {CLUSTER}"));
+        voter
+    });
+    let why = "it lacks the layers of blocks 1 to 5, and the holders have yet to fold those";
+    until_status(&shell, 8, "waiting_for", json!(why));
+    until_status(&shell, 8, "ready", json!(false));
+    shell.ok(&format!("admin hand-over 8 {CLUSTER}"));
+    shell.kill("c/node-3/pid");
+    shell.fails(&format!("admin remove 4 {CLUSTER}"), &["layers", "must stay"]);
+
+    let mut third = shell.serve("c/node-3");
+    holds_the_floor.close().await;
+    shell.commit_blocks(CLUSTER, 7..=12);
+    until_status(&shell, 8, "ready", json!(true));
+    shell.ok(&format!("admin remove 4 {CLUSTER}"));
+    third.wait().unwrap();
+}

@@ -72,6 +72,7 @@ fn actions() {
     assert_stored_as(Action::Archived { id, declared }, "0904030901090a00");
     let (attempt, version) = (AttemptId(7), forkwood_store::ClusterVersion(9));
     assert_stored_as(Action::RaiseClusterVersion { attempt, version }, "110709");
+    assert_stored_as(Action::Demote { id: ServerId(4) }, "1304");
     assert_stored_as(Action::ExpectArchive { id: ServerId(4), address: "d".into() }, "0d040164");
     assert_stored_as(Action::ExpectHistory { id: ServerId(4), address: "d".into() }, "0e040164");
 }

@@ -2,8 +2,8 @@
 //!
 //! Whoever replaces one disk after the other goes on at that word.
 
-use crate::{roles::voter::inventory_of, state::node::Node};
-use forkwood_store::{BlockSet, Stock};
+use crate::{Role, roles::voter::inventory_of, state::node::Node};
+use forkwood_store::{BlockSet, Stock, Store};
 use forkwood_trees::{Code, Result};
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
@@ -22,7 +22,18 @@ pub fn lack(node: &Node) -> Option<String> {
     let store = node.applier.store().ok().filter(|_| !node.config.store.mirror);
     let Some(store) = store else { return node.config.store.disk.hang() };
     let found = || node.progress.lock().lacked_history.clone().unwrap_or(Some(UNCOMPARED.into()));
-    store.doubt().or_else(|| keeps_a_history(node).then(found)?)
+    (store.doubt())
+        .or_else(|| lacked_layers(node, &store))
+        .or_else(|| keeps_a_history(node).then(found)?)
+}
+
+/// Once the base is spread, the blocks after the floor are saved only as the voters' layers. A former
+/// archive has folded them away, and no emptied voter could get them from it.
+fn lacked_layers(node: &Node, store: &Store) -> Option<String> {
+    let position = node.applier.position();
+    let is_relied_on = position.map.is_spread() && node.me.role == Role::Voter;
+    let lacked = position.lacked_layers(store).filter(|_| is_relied_on)?;
+    Some(format!("it lacks the layers of {lacked}, and the holders have yet to fold those"))
 }
 
 /// A config does not say: a voter's cannot, and an emptied disk has forgotten.

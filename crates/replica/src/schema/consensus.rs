@@ -116,6 +116,10 @@ pub enum Action {
         declared: super::histories::Declared,
         intake: Box<forkwood_store::Intake>,
     },
+    /// A server that was to become a voter, and will not, is a follower again, with its histories.
+    Demote {
+        id: ServerId,
+    },
 }
 
 /// Adds a voter, removes a server of any kind, or both at once.
@@ -151,6 +155,7 @@ impl Action {
             | Self::HistoryHad { .. }
             | Self::HistoryHas { .. }
             | Self::HistoryTakes { .. }
+            | Self::Demote { .. }
             | Self::Custody(_)
             | Self::HoldHead(_)
             | Self::Identity(_)

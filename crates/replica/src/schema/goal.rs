@@ -42,6 +42,10 @@ impl Goal {
         self.voters.keys().copied().collect()
     }
 
+    pub fn dismisses(&self, id: ServerId) -> bool {
+        self.dismissed.contains(&id)
+    }
+
     /// Whether `voters` give server `id` the place that this goal does.
     pub fn is_met_for(&self, id: ServerId, voters: &Voters) -> bool {
         match self.voters.contains_key(&id) {

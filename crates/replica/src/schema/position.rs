@@ -4,7 +4,7 @@ use crate::{
     Member, ReplicaConfig, Role,
     schema::{
         codec,
-        consensus::{self, Action, Entry, LogId, Voters},
+        consensus::{self, Action, Entry, LogId, MemberChange, Voters},
         goal::Goal,
         histories::{Declared, Histories},
         identities::{Identities, IdentityEntry},
@@ -256,6 +256,14 @@ impl Position {
                 }
                 Cow::Owned(Command::Nothing)
             }
+            Some(&Action::Demote { id }) => {
+                if let Some(node) = self.voters.get_node(&id).filter(|_| self.is_newcomer(id)) {
+                    next.followers.insert(id, node.addr.clone());
+                    next.changes.goal =
+                        self.goal().after(&MemberChange { add: None, remove: Some(id) });
+                }
+                Cow::Owned(Command::Nothing)
+            }
             Some(Action::RemoveFollower { id }) => {
                 next.followers.remove(id);
                 Cow::Owned(Command::Nothing)
@@ -361,7 +369,8 @@ impl Position {
             next.registry.voter_sets = self.voter_sets();
         }
         // A follower that is being made a voter is listed once.
-        next.followers.retain(|id, _| next.voters.get_node(id).is_none());
+        let is_demoted = |id| next.changes.goal.as_ref().is_some_and(|it| it.dismisses(id));
+        next.followers.retain(|id, _| next.voters.get_node(id).is_none() || is_demoted(*id));
         next.archives
             .retain(|id| next.followers.contains_key(id) || next.voters.get_node(id).is_some());
         if let Some(unheard) = &mut next.registry.unheard_voters {
@@ -428,7 +437,8 @@ impl Position {
         let archives = self
             .voters
             .nodes()
-            .filter(|(id, _)| !self.is_voter(**id) && self.archives.contains(id));
+            .filter(|(id, _)| !self.is_voter(**id) && self.archives.contains(id))
+            .filter(|(id, _)| !self.followers.contains_key(id));
         let followers = self.followers.iter().chain(archives.map(|(id, node)| (id, &node.addr)));
         voters
             .map(move |(id, node)| member(id, &node.addr, Role::Voter))
@@ -544,6 +554,13 @@ impl Position {
     pub fn admits(&self, id: ServerId, before: &Self) -> bool {
         let place = |at: &Self| (at.keeps(id), at.voters.get_node(&id).is_some());
         !before.keeps(id) && place(self) > place(before)
+    }
+
+    /// Whether `id` gets the voters' log, though no command has made it one of them.
+    pub fn is_newcomer(&self, id: ServerId) -> bool {
+        self.voters.get_node(&id).is_some()
+            && !self.is_voter(id)
+            && !self.goal().voter_ids().contains(&id)
     }
 
     pub fn is_voter(&self, id: ServerId) -> bool {

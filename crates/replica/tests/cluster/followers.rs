@@ -1,8 +1,8 @@
 //! Followers join by being started, get blocks from each other, and forward commits.
 
-use crate::harness::Cluster;
+use crate::{disks::simulate, harness::Cluster};
 use forkwood_replica::{AdminCommand, Phase, Role};
-use forkwood_trees::{Code, ServerId};
+use forkwood_trees::{Code, Read, ServerId, TreeId};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_follower_joins_commits_and_leaves() {
@@ -178,4 +178,36 @@ async fn a_follower_that_is_removed_does_not_serve_until_it_is_started_again() {
     assert!(status.reason.contains("removed"), "{}", status.reason);
     cluster.shut_down(follower).await;
     cluster.start_all([follower]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_with_a_full_history_searches_its_old_blocks_after_a_copy_of_the_state() {
+    let cluster = Cluster::founded(1, 1, |config| config.log_keep_bytes = 16 << 10).await;
+    let [voter, archive] = [1, 2].map(ServerId);
+    cluster.edit(archive, |config| config.store.archive = true);
+    std::fs::create_dir(cluster.data_dir(archive)).unwrap();
+    let (disk, history) = (simulate(&cluster, archive), cluster.data_dir(archive).join("archive"));
+    cluster.start_all([voter, archive]).await;
+    let old = cluster.commit(voter).await.number;
+    while cluster.current(archive).await.stats().folded <= old {
+        cluster.commit(voter).await;
+    }
+    cluster.shut_down(archive).await;
+    let applied = cluster.status(voter).applied_entries;
+    while cluster.status(voter).purged_entries < applied + 20 {
+        cluster.commit_leaves(voter, 100).await;
+    }
+    disk.set_capacity_under(&history, 0);
+    disk.set_full_under(Some(&history));
+    cluster.start_all([archive]).await;
+    assert!(cluster.status(archive).copied_bytes > 0);
+    let store = cluster.replica(archive).store().unwrap();
+    store.load(old).await.unwrap();
+    let by_key = Read::LowLeaf { tree: TreeId(1), key: 1000_u64.into() };
+    store.snapshot(old).unwrap().read(&[by_key]).await.remove(0).unwrap();
+    drop(store);
+
+    disk.set_capacity_under(&history, 1 << 40);
+    disk.set_full_under(None);
+    cluster.assert_all_at(&*cluster.commit(voter).await).await;
 }

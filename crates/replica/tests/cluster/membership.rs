@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, HUNG_AFTER, member};
 use forkwood_replica::{AdminCommand, Role};
 use forkwood_store::{Command, Setting};
-use forkwood_trees::{AttemptId, Code, ServerId};
+use forkwood_trees::{AttemptId, BlockNumber, Code, ServerId};
 use std::time::Duration;
 
 fn add(id: ServerId) -> AdminCommand {
@@ -257,6 +257,14 @@ async fn the_only_archive_is_not_forgotten_when_it_is_refused_as_a_voter() {
     cluster.current(voter).await;
     assert_eq!(Vec::from_iter(cluster.replica(voter).archives()), [archive]);
     assert_eq!(cluster.replica(voter).members()[1..], [member(archive, Role::Follower)]);
+
+    cluster.shut_down(archive).await;
+    cluster.edit(archive, |config| config.members.last_mut().unwrap().role = Role::Follower);
+    cluster.start_all([archive]).await;
+    cluster.assert_all_at(&*cluster.commit(archive).await).await;
+    assert_eq!(Vec::from_iter(cluster.replica(voter).archives()), [archive]);
+    let store = cluster.current(archive).await;
+    assert_eq!(store.archive().unwrap().blocks, [BlockNumber(0)..=store.tip().number]);
 }
 
 /// The lone voter cannot record a newcomer, so none can be added.

@@ -88,14 +88,14 @@ impl Archive {
         Superblock::update(disk, (data_dir, Place::Data), skip).map(drop)
     }
 
-    /// Ends any replacement with the store that has `folded`, and reads what was skipped. An
+    /// Ends any replacement with a store whose span is to begin at `first`, and reads what was skipped. An
     /// operator who has emptied the directory, but saved its layers, has shown where its store ended.
-    pub(super) fn end_replacement(&mut self, data_dir: &Path, folded: BlockNumber) -> Result<()> {
-        let (noted, later) = (Superblock::of_directory(data_dir)?, BlockSet::after(folded));
+    pub(super) fn end_replacement(&mut self, data_dir: &Path, first: BlockNumber) -> Result<()> {
+        let (noted, later) = (Superblock::of_directory(data_dir)?, BlockSet::after(first));
         self.skipped = noted.skipped.without(&later);
         self.unseen = noted.unseen.without(&later);
-        if let Some((first, last)) = self.taken()?.into_iter().minmax().into_option() {
-            let saved = BlockSet::since(first).without(&later).without(&self.skipped);
+        if let Some((oldest, last)) = self.taken()?.into_iter().minmax().into_option() {
+            let saved = BlockSet::since(oldest).without(&later).without(&self.skipped);
             self.skipped = self.skipped.with(&saved);
             self.unseen = self.unseen.with(&saved.within(&BlockSet::after(last)));
         }

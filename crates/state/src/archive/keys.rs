@@ -6,11 +6,14 @@
 use super::read::TreeAt;
 use super::span::{GoOn, Span};
 use crate::keys::{Candidates, FoldedKeys, KeysBuilder, Scope, Search};
+use crate::layer::files::LAYERS;
+use crate::names::WINDOW;
 use crate::record::group_level;
+use forkwood_disk::Disk;
 use forkwood_trees::{BlockNumber, Code, Field, Header, Leaf, LeafIndex, Result, TreeId};
 use futures::executor::block_on;
 use rayon::prelude::*;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -56,6 +59,12 @@ impl Span {
             self.disk.sync_dir(&self.dir.join(KEYS))?;
         }
         Ok(self.disk.remove_all(&unfinished)?)
+    }
+
+    /// Beside the store's layers, where the old window also waits while the history has no room.
+    fn spare_keys_dir(&self) -> PathBuf {
+        let history = self.dir.parent().expect("it was joined to a directory");
+        history.with_file_name(LAYERS).join(WINDOW).with_extension(KEYS)
     }
 
     fn keys_dir(&self, name: impl ToString) -> PathBuf {
@@ -133,19 +142,41 @@ impl TreeAt<'_> {
     }
 
     fn open_or_build_keys(self, go_on: GoOn) -> Result<FoldedKeys> {
-        let Self { span, block, tree, size, .. } = self;
+        let Self { span, block, tree, .. } = self;
         let (path, draft) = (span.keys_dir(tree), span.keys_dir(UNFINISHED));
-        let scope = Scope { base: span.origin().0, tree, parts: [1].into() };
         let fits = |keys: &FoldedKeys| {
             let found = keys.scope();
-            (keys.block(), found.base, found.tree) == (block, scope.base, tree)
+            (keys.block(), found.base, found.tree) == (block, span.origin().0, tree)
                 && keys.scrub(&mut |_| Ok(())).is_ok()
         };
         if let Some(keys) = FoldedKeys::open(&span.disk, &path).ok().filter(fits) {
             return Ok(keys);
         }
-        span.remove_keys_of(tree)?;
-        let builder = KeysBuilder::new(&span.disk, &draft)?;
+        let (disk, spare) = (span.disk.without_reserves(), span.spare_keys_dir());
+        let _left_by_a_crash = disk.remove_all(&spare);
+        let build = || {
+            span.remove_keys_of(tree)?;
+            self.build_keys(&span.disk, &draft, go_on)?;
+            span.disk.rename(&draft, &path)?;
+            span.disk.sync_dir(&span.dir.join(KEYS))?;
+            FoldedKeys::open(&span.disk, &path)
+        };
+        match build() {
+            // A full history must go on serving. An open index needs no name, so none is left there.
+            Err(full) if full.code == Code::Storage => {
+                let built = self.build_keys(&disk, &spare, go_on);
+                let keys = built.and_then(|()| FoldedKeys::open(&disk, &spare));
+                let _or_before_the_next = disk.remove_all(&spare);
+                keys.map_err(|_| full)
+            }
+            built => built,
+        }
+    }
+
+    fn build_keys(self, disk: &Disk, dir: &Path, go_on: GoOn) -> Result<()> {
+        let Self { span, block, tree, size, .. } = self;
+        let scope = Scope { base: span.origin().0, tree, parts: [1].into() };
+        let builder = KeysBuilder::new(disk, dir)?;
         (0..size.div_ceil(LEAVES_PER_STEP)).into_par_iter().try_for_each(|step| {
             go_on()?;
             let indices = step * LEAVES_PER_STEP..size.min((step + 1) * LEAVES_PER_STEP);
@@ -158,8 +189,6 @@ impl TreeAt<'_> {
             block,
             &|at: LeafIndex| Ok(block_on(self.leaves(&[at.0]))?[0].key),
         )?;
-        span.disk.rename(&draft, &path)?;
-        span.disk.sync_dir(&span.dir.join(KEYS))?;
-        FoldedKeys::open(&span.disk, &path)
+        Ok(())
     }
 }

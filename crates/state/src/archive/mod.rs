@@ -16,7 +16,6 @@ mod read;
 mod renew;
 mod span;
 mod strangers;
-mod suspects;
 mod tape;
 mod verify;
 mod window;
@@ -25,7 +24,6 @@ mod write;
 pub use frozen::{BaseFile, Seed, files_of};
 pub use held::{Held, KeyRoute, Keys};
 pub use span::{GoOn, Span};
-pub use suspects::Suspects;
 
 use crate::chain::Chain;
 use crate::disk_state::DiskState;
@@ -125,7 +123,7 @@ impl Archive {
             archive.install_all_renewed()?;
         }
         archive.id = Self::identify(disk, data_dir)?;
-        archive.end_replacement(data_dir, state.base.folded())?;
+        archive.end_replacement(data_dir, state.base.started())?;
         let spans = archive.open_spans(state)?;
         let mut strangers = archive.admit(spans, state.chain)?;
         for origin in archive.unopened() {
@@ -170,7 +168,12 @@ impl Archive {
         // A store folds only what is durable here, so a manifest may have lost its last write.
         if spans.iter().all(|span| span.written() < state.base.folded()) {
             for span in &spans {
-                span.set_written(span.recover_after(span.written())?);
+                // A store that was replaced before it had folded the next block has left its layers.
+                let has_layers = self.skipped.contains(BlockNumber(span.written().0 + 1));
+                match span.recover_after(span.written()) {
+                    Err(full) if full.code == Code::Storage && has_layers => {}
+                    written => span.set_written(written?),
+                }
             }
         }
         Ok(spans)

@@ -3,9 +3,10 @@
 use crate::history::{History, KeyShape, applied, flip, options, quick_options};
 use crate::net::{Net, eventually};
 use crate::past_blocks::{archive, archived, canonical, check, open, ranges, spans, until_whole};
-use forkwood_disk::Simulator;
+use forkwood_disk::{Disk, Simulator};
+use forkwood_state::archive::Archive;
 use forkwood_store::{Command, Options, Store, copy_archive, copy_state};
-use forkwood_trees::{BlockNumber, Code, Field, Read, ServerId};
+use forkwood_trees::{BlockNumber, Code, Field, ServerId};
 use std::path::Path;
 use tempfile::{TempDir, tempdir};
 
@@ -354,10 +355,7 @@ async fn without_room_for_another_span_it_serves_what_it_has_and_goes_on_later()
         assert_eq!(ranges(&store), [0..=had.0]);
         let (reads, expected) = history.expected(had, 7).await;
         let answers = store.snapshot(had).unwrap().read(&reads).await;
-        for ((read, answer), expected) in reads.iter().zip(answers).zip(expected) {
-            let needs_an_index = matches!(read, Read::Find { .. } | Read::LowLeaf { .. });
-            assert!(answer == expected || needs_an_index && answer.is_err() && !gets_a_peer);
-        }
+        assert!(answers == expected);
 
         if gets_a_peer {
             net.join(ServerId(2), &archived(&history, other.path()).await);
@@ -403,4 +401,38 @@ async fn a_copy_of_the_state_needs_no_room_in_the_history_and_still_costs_no_blo
         .await;
     check(&history, &store, 41).await;
     net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_it_has_skipped_reaches_its_next_span_though_the_new_store_is_amid_a_fold() {
+    let history = History::new(35, 60, 36, 4, Field::from_noise).await;
+    for calls in (0..400).step_by(7) {
+        let [old, plain, dir] = [(); 3].map(|()| tempdir().unwrap());
+        let store = history.create(old.path(), &archive(quick_options(old.path()))).unwrap();
+        history.run_to(&store, 12).await;
+        let folded = store.stats().folded;
+        drop(store);
+        let simulator = Simulator::new(plain.path()).unwrap();
+        let store = history.create(plain.path(), &options(simulator.disk())).unwrap();
+        history.run_to(&store, 24).await;
+        simulator.cut_power_after(calls);
+        while history.step(&store).await == Ok(true) && store.prune().await.is_ok() {}
+        drop(store);
+        simulator.crash_image(dir.path(), calls).unwrap();
+        std::fs::rename(old.path().join("archive"), dir.path().join("archive")).unwrap();
+        Archive::note_replacement(&Disk::default(), dir.path(), folded).unwrap();
+
+        let store = open(dir.path());
+        let first = *ranges(&store)[1].start();
+        let skipped = store.inventory().await.unwrap().intake.skipped;
+        assert_eq!(
+            Vec::from_iter(skipped.ranges()),
+            [BlockNumber(folded.0 + 1)..=BlockNumber(first)]
+        );
+        // A span is named after the last block that its base had folded in full.
+        if !dir.path().join(format!("archive/{first}")).exists() {
+            return;
+        }
+    }
+    panic!("no cut has come amid a fold");
 }

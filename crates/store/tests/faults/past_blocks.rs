@@ -298,7 +298,7 @@ pub fn spans(dir: &Path) -> Vec<String> {
     names
         .into_iter()
         .filter(|name| {
-            let beside = ["orders", "suspects", "superblock-"];
+            let beside = ["orders", "superblock-"];
             !beside.iter().any(|it| name.starts_with(it))
         })
         .collect()

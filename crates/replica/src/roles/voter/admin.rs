@@ -340,11 +340,13 @@ async fn check(
 ) -> Result<()> {
     let position = node.applier.position();
     if let Some(leaver) = change.remove {
+        let staying = members_after(&position, change);
         departures::check_is_emptied(node, leaver, accepted).await?;
-        last_history::check(node, leaver, members_after(&position, change), read, accepted).await?;
-    }
-    if removes_follower(&position, change) {
-        return Ok(());
+        last_history::check(node, leaver, staying.clone(), read, accepted).await?;
+        if removes_follower(&position, change) {
+            return departures::check_has_not_the_last_layers(node, leaver, staying, accepted)
+                .await;
+        }
     }
     let next = voters_after(&position, change)?;
     departures::check_may_become(node, run, &next).await?;

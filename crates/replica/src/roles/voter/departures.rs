@@ -80,7 +80,26 @@ pub async fn check_layers(
     next: BTreeSet<ServerId>,
     accepted: Losses,
 ) -> Result<()> {
-    consider(node, move |now| now.check_layers_outlast(leaver, &next, accepted.copies)).await?
+    let most = next.len() / 2 + 1;
+    consider(node, move |now| now.check_layers_outlast(leaver, (&next, most), accepted.copies))
+        .await?
+}
+
+/// The same for a follower, for which one of the `staying` is enough. It asks them, since a heartbeat
+/// counts for seconds after a crash.
+pub async fn check_has_not_the_last_layers(
+    node: &Node,
+    leaver: ServerId,
+    staying: Vec<ServerId>,
+    accepted: Losses,
+) -> Result<()> {
+    let position = node.applier.position();
+    if !position.map.is_spread() || !position.fork_servers().contains(&leaver) {
+        return Ok(());
+    }
+    let answers = statuses(node, staying).await.into_iter();
+    let next = answers.filter(|(_, status)| status.is_ok()).map(|(id, _)| id).collect();
+    consider(node, move |now| now.check_layers_outlast(leaver, (&next, 1), accepted.copies)).await?
 }
 
 /// Fails if the chain would halt with these voters. Those that are draining count as stopped.

@@ -2,21 +2,16 @@
 
 use super::{
     handover::hand_over_to,
-    last_history,
     quorum::{self, Change},
 };
 use crate::{
-    Losses,
     durable::pace::HANG,
     raft::{
         Host, Incarnation, Raft, Witnesses,
         probe::{self, probe},
     },
     roles::submit::submit_as,
-    schema::{
-        consensus::{Action, LogId, MemberChange},
-        position::Position,
-    },
+    schema::consensus::{Action, LogId, MemberChange},
 };
 use forkwood_trees::{AttemptId, Code, Result, ServerId};
 use futures::future::join_all;
@@ -103,7 +98,7 @@ pub async fn dismiss_abandoned_newcomers(
         tokio::time::sleep(NEWCOMER_TIMEOUT / 60).await;
         let position = node.applier.position();
         let members = position.voters.nodes().map(|(id, _)| *id);
-        let newcomers = members.filter(|id| raft.is_leader() && is_newcomer(&position, *id));
+        let newcomers = members.filter(|id| raft.is_leader() && position.is_newcomer(*id));
         let abandoned = {
             let mut awaited = run.awaited.lock();
             let since = |id| (id, awaited.get(&id).copied().unwrap_or_else(Instant::now));
@@ -120,22 +115,21 @@ pub async fn dismiss_abandoned_newcomers(
     }
 }
 
-/// Takes a server out of the members, if it is only a newcomer that no command is adding. It may
-/// have been an archive for long, and the log would forget its history.
+/// Takes a server out of the members, if it is only a newcomer that no command is adding. An
+/// archive stays as the follower that it was, or the log would forget its history.
 pub async fn dismiss(node: &Host, run: &Incarnation, id: ServerId) -> Result<()> {
     // A command that has just made it a voter must not be undone.
     let turn = run.change_turn.lock().await;
     let leader = node.within(HANG, run.settled_leadership(node)).await?;
     let is_wanted = run.being_added.lock().get(&id).is_some_and(|it| it.strong_count() > 0);
     let position = node.applier.position();
-    if is_newcomer(&position, id) && !is_wanted {
-        let staying =
-            position.goal().voter_ids().into_iter().chain(position.followers.keys().copied());
-        let (staying, archives) = (staying.collect(), Vec::from_iter(position.archives.clone()));
-        Box::pin(last_history::check(node, id, staying, &archives, Losses::default())).await?;
+    if position.is_newcomer(id) && !is_wanted {
         let change = MemberChange { add: None, remove: Some(id) };
-        let attempt = AttemptId(rand::random());
-        submit_as(node, leader, Action::ChangeMembers { attempt, change }).await?;
+        let action = match position.possible_archives().contains(&id) {
+            true => Action::Demote { id },
+            false => Action::ChangeMembers { attempt: AttemptId(rand::random()), change },
+        };
+        submit_as(node, leader, action).await?;
         drop(turn);
         let is_done = node.applier.until(|at| at.goal().is_met_for(id, &at.voters));
         let _the_next_leader_finishes_it = tokio::time::timeout(HANG, is_done).await;
@@ -150,10 +144,4 @@ pub fn want(run: &Incarnation, id: ServerId) -> Arc<()> {
     let wanted = being_added.get(&id).and_then(Weak::upgrade).unwrap_or_default();
     being_added.insert(id, Arc::downgrade(&wanted));
     wanted
-}
-
-fn is_newcomer(position: &Position, id: ServerId) -> bool {
-    position.voters.get_node(&id).is_some()
-        && !position.is_voter(id)
-        && !position.goal().voter_ids().contains(&id)
 }
