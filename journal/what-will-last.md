@@ -43,11 +43,22 @@ Two requests between stores and one entry of the log are new, and a holder's bri
 
 ## Before and after
 
-LINES
+The first commit of this rule added 483 lines to the crates' sources and deleted 294. The fixes of [layers](bugs/voter-without-layers-is-ready.md), [restored holders](bugs/restored-removal-ends-before-copies.md), [promotions](bugs/refused-promotion-strands-archive.md), [full histories](bugs/full-archive-stops-serving.md) and what an attack then found added 299 and deleted 148. So the code has grown, mostly by checks that did not exist: the readings, timed writes, and an archive's drain.
+
+| Before: ten checks | After: six |
+|---|---|
+| The config's `archive`, in the readiness loop and again in its first finding; the comparison of histories; the other role's status | `Replica::lack`, which goes by the log |
+| A holder's `Standing`; a holder's hung reads | `Dues::lack`, with no state of its own; `Disk::hang` |
+| The file of suspects; the removal's own choice of inventories | `Store::doubt`; `Store::lasting` |
+| A restored holder's check of room; a dismissal's check of histories | A refusal while the copies are being made |
+
+It is not quite one function. An archive's blocks are judged by its store and a holder's extents by the map, and a holder's drain still counts copies by `Situation::lasting`, which now sees a hung write.
 
 ## What stands
 
+- A reading covers the spans that are open at that moment, up to their last compared block. One that opens after a repair, or whose blocks are ahead of a data directory that was put back, counts without having been read. `cli::readiness::an_archive_also_reads_a_span_that_it_opens_only_after_a_repair` is expected to fail.
+- An archive's drain compares blocks and not witnesses. `cli::readiness::an_archive_with_the_only_sound_copy_of_a_witness_is_not_drained` is expected to fail. It also passes if no twin answers.
 - A drain or a removal of a *holder* does not have its twins read. A removal ends only when a successor has fetched and proved each extent, but a drain counts copies whose damage the scrub has yet to meet.
-- A rollout that goes by `/ready` alone is not guarded against a bit that flips on a *running* archive after its reading. A drain before each step is.
+- A rollout that goes by `/ready` alone is not guarded against a bit that flips on a *running* server after its reading. An archive's drain before each step guards its blocks.
 - A reading checks checksums. Content that is wrong under a sound checksum is left to `verify`.
 - An emptied archive whose only donor has a damaged block is never ready.

@@ -256,3 +256,22 @@ fn the_floor_does_not_wait_for_a_batch_while_a_voter_lacks_its_layers() {
     world.chain.servers[1].report.lacks_layers = true;
     world.run_until(MINUTE, |world| world.layers() == 0);
 }
+
+#[test]
+fn a_holder_that_is_relieved_of_what_it_could_not_fetch_waits_too_and_a_spare_does_not() {
+    let (mut world, [id, ..]) = three_holders();
+    world.add_holder(world.holders[&id].site.zone.parse().unwrap());
+    world.add_holder(world.holders[&id].site.zone.parse().unwrap());
+    world.holder(id).disk.extents.clear();
+    world.holder(id).hung_until = u64::MAX;
+    world.run_until(HOUR, |world| {
+        assert!(lack(world, id).is_some());
+        world.map.all_holdings().all(|(_, it)| it.holder != id || it.copy.is_none())
+    });
+    world.run(MINUTE);
+    let spare = world.holders.keys().find(|it| world.map.extents_of(**it).next().is_none());
+    assert_eq!(lack(&world, *spare.unwrap()), None);
+    assert!(lack(&world, id).is_some_and(|it| it.contains("in its place")));
+    world.run_until(4 * HOUR, |world| lack(world, id).is_none());
+    assert_eq!(world.fewest_copies(|_| true), 3);
+}

@@ -392,3 +392,48 @@ fn a_drain_and_a_removal_have_the_history_that_remains_read_first() {
         shell.ok("verify --data c/node-2/data");
     }
 }
+
+#[test]
+fn a_holder_that_was_stopped_is_ready_only_once_it_has_read_and_repaired_its_extents() {
+    // Any start reads an extent's first stripe, so these have more.
+    let options = "--leaves 60000 --extent-level 16 --voters 1 --holders 2 --copies 2";
+    let shell = Shell::with_cluster(options);
+    shell.ok(&format!("admin set scrub_bytes_per_s=0 {CLUSTER}"));
+    shell.until_spread_over(2..=3);
+    ["c/node-2/pid", "c/node-3/pid"].into_iter().for_each(|pid| shell.kill(pid));
+    let largest = "$(ls -S $(find . -name '*.leaves') | head -1)";
+    shell.sh(
+        "c/node-2/data",
+        &format!("printf damage | dd of={largest} bs=9 seek=300000 conv=notrunc"),
+    );
+    shell.fails("verify --data c/node-2/data", &["corrupt:"]);
+    let damaged = Run::start(&shell, 2);
+    damaged.until_unready_for("has yet to fetch 1 of");
+    let twin = Run::start(&shell, 3);
+    eventually("its probe passes", || damaged.is_ready());
+    drop((twin, damaged));
+    shell.ok("verify --data c/node-2/data");
+}
+
+#[test]
+#[should_panic(expected = "block 3 of the archive")]
+fn an_archive_also_reads_a_span_that_it_opens_only_after_a_repair() {
+    let shell = with_two_archives_and_no_scrub();
+    shell.kill("c/node-2/pid");
+    flip_a_bit_of_the_history(&shell, 2);
+    let damage = "printf damage | dd of=part-1/manifest bs=1 seek=24 conv=notrunc";
+    shell.sh("c/node-2/data/archive/0/base", damage);
+    let damaged = Run::start(&shell, 2);
+    eventually("its probe passes", || damaged.is_ready());
+    drop(damaged);
+    shell.ok("verify --data c/node-2/data");
+}
+
+#[test]
+#[should_panic(expected = "exit status: 0")]
+fn an_archive_with_the_only_sound_copy_of_a_witness_is_not_drained() {
+    let shell = with_two_archives_and_no_scrub();
+    // No repair can put a file there.
+    shell.sh("c/node-2/data/archive/orders", "until rm -f 2 && mkdir -p 2/x; do :; done");
+    shell.fails(&format!("admin drain 3 {CLUSTER}"), &["witness"]);
+}

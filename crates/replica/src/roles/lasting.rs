@@ -63,7 +63,9 @@ async fn compare(node: &Node) {
     }
     node.applier.reach(node.read_index.count().await).await;
     let lack = lacked_history(node).await.unwrap_or_else(|error| Some(error.message));
-    node.progress.lock().lacked_history = Some(lack);
+    // A repair may have ended meanwhile, whose span has yet to be read again.
+    let found = has_no_doubt().then_some(lack);
+    node.progress.lock().lacked_history = found;
     sleep(PERIOD).await;
 }
 

@@ -40,6 +40,18 @@ impl Held {
         self.readable().is_some_and(|blocks| blocks.contains(&block))
     }
 
+    /// The bytes of a block whose checksums hold. Any other is noted as damaged. It blocks.
+    pub fn scrub_block(&self, block: BlockNumber) -> Result<u64> {
+        let span = &self.span;
+        // A tape of lows remembers only the last entry that has failed.
+        let has_bad_lows = || span.lows.iter().flatten().any(|it| it.damaged.lock().is_some());
+        let note = |error: Error| match error.code == Code::Corrupt && has_bad_lows() {
+            true => span.damaged_block(block, error),
+            false => error,
+        };
+        span.scrub_block(block).map(|layer| layer.disk_bytes()).map_err(note)
+    }
+
     /// Whether building its indexes could make more of it readable.
     pub fn needs_indexing(&self) -> bool {
         match &self.keys {

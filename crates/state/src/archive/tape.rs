@@ -41,13 +41,19 @@ impl Tape {
     pub async fn read(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<Vec<u8>> {
         let (mut gather, mut wanted) = (Gather::default(), Vec::new());
         // A batch has thousands of ranges, and nearly always one file.
-        let mut files: Vec<(u64, Option<Arc<File>>)> = Vec::new();
+        let mut files: Vec<(u64, Option<Arc<File>>, u64)> = Vec::new();
         for (number, in_file) in ranges.into_iter().flat_map(|range| self.pieces(range)) {
-            let at = files.iter().position(|(known, _)| *known == number).unwrap_or(files.len());
+            let at = files.iter().position(|(known, ..)| *known == number).unwrap_or(files.len());
             if at == files.len() {
-                files.push((number, self.file(number)?));
+                let file = self.file(number)?;
+                let len = file.as_deref().map_or(Ok(0), File::len)?;
+                files.push((number, file, len));
             }
-            files[at].1.iter().for_each(|file| gather.want(file, in_file.clone()));
+            // A read past the end would fail for the sound ranges of its page too.
+            let (_, file, len) = &files[at];
+            if let Some(file) = file.as_ref().filter(|_| in_file.end as u64 <= *len) {
+                gather.want(file, in_file.clone());
+            }
             wanted.push((at, in_file));
         }
         gather.wait().await?;
@@ -156,6 +162,8 @@ mod tests {
 
         let read = tape.read([3..990, 5..6, 2000..2003]).await.unwrap();
         assert_eq!(read, [&bytes[3..990], &bytes[5..6], &[0; 3]].concat());
+        let beside_the_end = tape.read([994..996, 999..1001]).await.unwrap();
+        assert_eq!(beside_the_end, [&bytes[994..996], &[0; 2]].concat());
         assert_eq!(tape.open.iter().filter(|slot| slot.lock().is_some()).count(), OPEN_FILES);
     }
 }

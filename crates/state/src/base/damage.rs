@@ -34,6 +34,10 @@ impl Damage {
         self.suspects.is_empty() && self.keys.is_empty() && !self.layers
     }
 
+    pub fn has_pieces(&self) -> bool {
+        !self.suspects.is_empty()
+    }
+
     pub fn take_suspects(&mut self, most: usize) -> Vec<Suspect> {
         let is_later = |suspect: &&Suspect| Some(**suspect) > self.last_taken;
         let later = self.suspects.iter().filter(is_later);

@@ -24,6 +24,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 const OPEN_BLOCKS: usize = 64;
 /// A round of repairs ends after so many blocks that no peer has.
 const MAX_UNREPAIRED_BLOCKS: usize = 16;
+/// A span is sure to remember this many damaged blocks, and no more than a few times as many.
+const MUCH_DAMAGE: usize = 1024;
 
 pub(crate) struct Archived {
     pub archive: Arc<Archive>,
@@ -278,9 +280,15 @@ impl Inner {
         let last = header(span.last())?.height.0;
         // It starts anywhere, so that a server that restarts often still covers all.
         let start = rand::random_range(origin..=last);
+        let mut damaged = 0;
         for height in (start + 1..=last).chain(origin + 1..=start) {
             let Some(block) = self.canonical_at(Height(height))? else { continue };
-            throttle(unless_damaged(span.scrub_block(block.number).map(|it| it.disk_bytes()))?)?;
+            let read = held.scrub_block(block.number);
+            damaged += usize::from(read.is_err());
+            if let Some(archived) = self.archived.as_ref().filter(|_| damaged >= MUCH_DAMAGE) {
+                archived.reading.lock().note_much_damage(span.origin());
+            }
+            throttle(unless_damaged(read)?)?;
         }
         span.scrub_first(&*header(span.first())?, throttle)?;
         if let Keys::Own(keys) = &held.keys { unless_damaged(keys.scrub(throttle)) } else { Ok(()) }

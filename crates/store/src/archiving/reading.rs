@@ -3,7 +3,9 @@
 
 use crate::{Inner, Store};
 use forkwood_sched::rest;
-use forkwood_trees::{Code, Error, Result};
+use forkwood_state::archive::Archive;
+use forkwood_trees::{BlockNumber, Code, Error, Result};
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
@@ -17,13 +19,28 @@ pub(crate) struct Reading {
     /// pass was long, so it does for as long again, and a command that is repeated finds it done.
     fresh_until: Option<Instant>,
     failure: Option<Error>,
+    /// The origins of the spans in which a pass has met more damage than they may remember. Such a
+    /// one only seems sound after its repairs, until another pass.
+    damaged: BTreeSet<BlockNumber>,
+    /// Those that the pass under way is to clear.
+    rereading: BTreeSet<BlockNumber>,
 }
 
 impl Reading {
-    /// Why the history cannot be counted on, until it has been read once.
-    pub(crate) fn doubt(&self) -> Option<String> {
+    /// Why the history cannot be counted on, whatever is known of its damage.
+    pub(crate) fn doubt(&self, archive: &Archive) -> Option<String> {
         let why = self.failure.as_ref().map_or(String::new(), |it| format!(": {}", it.message));
-        self.fresh_until.is_none().then(|| format!("it has yet to read its history again{why}"))
+        self.is_unread(archive).then(|| format!("it has yet to read its history again{why}"))
+    }
+
+    fn is_unread(&self, archive: &Archive) -> bool {
+        let was_damaged = |it| self.damaged.contains(&it) || self.rereading.contains(&it);
+        self.fresh_until.is_none()
+            || archive.spans().iter().any(|span| was_damaged(span.origin()) && span.is_sound())
+    }
+
+    pub(super) fn note_much_damage(&mut self, origin: BlockNumber) {
+        self.damaged.insert(origin);
     }
 }
 
@@ -42,7 +59,7 @@ impl Store {
         let (hang, reading) = (self.inner.forest.options.disk.hang(), archived.reading.lock());
         match hang.map(|why| Code::Unavailable.because(why)).or(reading.failure.clone()) {
             Some(error) => Err(error),
-            None => Ok(!reading.is_due && reading.fresh_until.is_some()),
+            None => Ok(!reading.is_due && !reading.is_unread(&archived.archive)),
         }
     }
 }
@@ -52,10 +69,13 @@ impl Inner {
     /// its disk while it was stopped.
     pub(crate) fn read_history(&self, open: &AtomicBool) {
         let Some(archived) = &self.archived else { return };
-        let is_due =
-            |it: &Reading| it.is_due || it.fresh_until.is_none() && self.forest.options.announces;
-        if !is_due(&archived.reading.lock()) {
-            return;
+        {
+            let reading = &mut *archived.reading.lock();
+            let is_unread = self.forest.options.announces && reading.is_unread(&archived.archive);
+            if !reading.is_due && !is_unread {
+                return;
+            }
+            reading.rereading.append(&mut reading.damaged);
         }
         let (began, mut bytes) = (Instant::now(), 0);
         let go_on = &mut |read| {
@@ -71,7 +91,9 @@ impl Inner {
         }
         let took = began.elapsed();
         tracing::info!(bytes, ?took, "read the whole history");
-        *archived.reading.lock() =
-            Reading { fresh_until: Some(Instant::now() + took), ..Reading::default() };
+        let reading = &mut *archived.reading.lock();
+        let (fresh_until, damaged) =
+            (Some(Instant::now() + took), std::mem::take(&mut reading.damaged));
+        *reading = Reading { fresh_until, damaged, ..Reading::default() };
     }
 }

@@ -27,23 +27,25 @@ impl Store {
 
     /// Why nothing that it has can be counted on just now, whatever its inventory says.
     pub fn doubt(&self) -> Option<String> {
-        let unread = || self.inner.archived.as_ref()?.reading.lock().doubt();
+        let archived = self.inner.archived.as_ref();
+        let unread = || archived.and_then(|it| it.reading.lock().doubt(&it.archive));
         self.inner.forest.options.disk.hang().or_else(unread)
     }
 
     /// The old blocks and orders that will outlast any other server's going: those of a history that
     /// has been read, in which no damage is known, and only as far as they are synced.
     pub async fn lasting(&self) -> Result<Stock> {
-        if let Some(why) = self.doubt() {
-            return Err(Code::Unavailable.because(why));
-        }
+        let check = || self.doubt().map_or(Ok(()), |why| Err(Code::Unavailable.because(why)));
+        check()?;
         // What any but an archive has from before the window goes at its next fold.
         if !self.is_archive() {
             return Ok(Stock::default());
         }
         let (inner, later) = (self.inner.clone(), BlockSet::after(self.tip().number));
         forkwood_sched::off_thread(move || inner.chain_log.sync()).await?;
-        Ok(self.inventory().await?.sound.without(&Stock::of(later)))
+        let sound = self.inventory().await?.sound;
+        // A repair may have ended meanwhile.
+        check().map(|()| sound.without(&Stock::of(later)))
     }
 
     /// `stock` without the ranges that have no canonical block, and with each other one beginning

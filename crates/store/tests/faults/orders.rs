@@ -195,3 +195,39 @@ async fn an_archive_misses_a_deleted_order_without_the_scrub() {
     let orders = async || store.inventory().await.unwrap().sound.orders.to_string();
     eventually("it is missed", async || orders().await == "blocks 1 to 4, 6 to 10").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_history_lasts_only_once_all_the_damage_that_a_reading_has_met_is_repaired() {
+    const BLOCKS: u64 = 4300;
+    let ([twin, cut, zeroed], net) = ([(); 3].map(|()| tempdir().unwrap()), Net::default());
+    let options = |dir: &Path| Options { archive: true, ..quick_options(dir) };
+    let disk = Simulator::new(twin.path()).unwrap();
+    let own = Options { disk: disk.disk(), ..archive_options(twin.path()) };
+    let sound = with_ten_blocks(twin.path(), own).await;
+    for key in 1000..1000 + BLOCKS {
+        let mut fork = sound.fork(None).unwrap();
+        fork.run_one(Write::default().with(TreeId(1), [Field::from(key)])).await.unwrap();
+        sound.commit(&mut fork, vec![]).await.unwrap();
+    }
+    sound.prune().await.and(sound.sync().await).unwrap();
+    net.join(ServerId(1), &sound);
+    for (dir, file, id) in [(cut.path(), "lows-1.0", 2), (zeroed.path(), "layers.0", 3)] {
+        disk.crash_image(dir, 0).unwrap();
+        let path = dir.join("archive/0").join(file);
+        let mut bytes = std::fs::read(&path).unwrap();
+        let len = bytes.len();
+        match id {
+            2 => bytes.truncate(len - 1000),
+            _ => bytes[len / 200..len - len / 200].fill(0),
+        }
+        std::fs::write(path, bytes).unwrap();
+        let store = Store::open(dir, Options { announces: true, ..options(dir) }).unwrap();
+        eventually("it has been read", async || store.doubt().is_none()).await;
+        net.join(ServerId(id), &store);
+        let lasts = async || store.lasting().await.is_ok_and(|it| !it.blocks.is_empty());
+        eventually("it is repaired", lasts).await;
+        let read = |dir: &Path| std::fs::read(dir.join("archive/0").join(file)).unwrap();
+        assert!(read(dir) == read(twin.path()), "{file} is still damaged");
+    }
+    net.dissolve().await;
+}

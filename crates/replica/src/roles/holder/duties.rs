@@ -1,4 +1,5 @@
-//! Carries out a holder's orders: releasing, folding and fetching, side by side.
+//! Carries out a holder's orders: releasing, folding and fetching, side by side. It also reads its
+//! extents once.
 
 use super::{fold_turns::FoldTurns, node::HolderNode};
 use crate::durable::watched;
@@ -7,7 +8,7 @@ use forkwood_store::{Condition, ExtentReport, Floor};
 use forkwood_trees::{ExtentId, Result, TreeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
 use tokio::{
@@ -21,7 +22,7 @@ const IDLE_FOLD_PERIOD: Duration = Duration::from_secs(2);
 
 pub async fn run(node: Arc<HolderNode>) {
     let fetched = Notify::new();
-    tokio::join!(release(&node), fold(&node, &fetched), fetch(&node, &fetched));
+    tokio::join!(release(&node), fold(&node, &fetched), fetch(&node, &fetched), read(&node));
 }
 
 /// What the planner is told of an extent.
@@ -46,6 +47,13 @@ async fn went_well(duty: &str, outcome: Result<()>) -> bool {
         sleep(RETRY_PAUSE).await;
     }
     outcome.is_ok()
+}
+
+/// Its first orders come with its twins, from which it repairs what it meets.
+async fn read(node: &HolderNode) {
+    orders_where(node, |_| true).await;
+    while !went_well("a reading", async { node.store()?.read_extents().await }.await).await {}
+    node.has_read_extents.store(true, SeqCst);
 }
 
 async fn release(node: &HolderNode) {

@@ -6,31 +6,35 @@ use crate::peer::{HEARTBEAT_PERIOD, HolderFigures};
 use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{Condition, ExtentReport, Holder, HolderStats};
 use prost::Message;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// It is no longer ready when the leader has taken none of this many heartbeats.
 const MISSED_BEATS: u32 = 5;
 
 /// What a holder has at one moment.
-#[derive(Default)]
 pub struct Contents {
     pub extents: Vec<ExtentReport>,
     pub stats: HolderStats,
+    pub is_unread: bool,
 }
 
 impl Contents {
     /// It lists every extent's files, and so blocks.
-    pub fn of(store: Option<&Holder>) -> Self {
-        store.map(|it| Self { extents: it.extents(), stats: it.stats() }).unwrap_or_default()
+    pub fn of(node: &HolderNode, store: Option<&Holder>) -> Self {
+        // This comes first, so that the extents show the damage that the reading has met.
+        let has_read = node.has_read_extents.load(SeqCst);
+        let (extents, stats) = store.map(|it| (it.extents(), it.stats())).unwrap_or_default();
+        Self { is_unread: !has_read && !extents.is_empty(), extents, stats }
     }
 }
 
 /// It blocks.
 pub fn status(node: &HolderNode) -> ServerStatus {
-    status_with(node, &Contents::of(node.store().ok().as_ref()))
+    status_with(node, &Contents::of(node, node.store().ok().as_ref()))
 }
 
-fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> ServerStatus {
+fn status_with(node: &HolderNode, contents: &Contents) -> ServerStatus {
+    let Contents { extents, stats, is_unread } = contents;
     let is_heard =
         node.briefed.lock().is_some_and(|at| at.elapsed() < MISSED_BEATS * HEARTBEAT_PERIOD);
     let obstacle =
@@ -48,6 +52,7 @@ fn status_with(node: &HolderNode, Contents { extents, stats }: &Contents) -> Ser
                 (!node.is_called.load(Relaxed)).then(uncalled)
             });
     let lack = node.dues.lock().lack(&extents.iter().map(|it| (it.extent, have(it))).collect());
+    let lack = lack.or_else(|| is_unread.then(|| "it has yet to read its extents again".into()));
     let draining = node.drains.lock().is_draining;
     let serves = obstacle.is_none() && !draining;
     let disk_bytes = extents.iter().map(|it| it.bytes).sum::<u64>() + stats.index_bytes;
