@@ -1,6 +1,6 @@
 # After a refused promotion, the only archive cannot run as a follower again
 
-**Found by** [the drill](../operator-generator.md), seed 7151. Rank 3. It stands, and has no test.
+**Found by** [the drill](../operator-generator.md), seed 7151. Rank 3. It has since been [fixed](refused-promotion-strands-archive.md), though this seed was not run again.
 
 **How it shows.** The only archive is restarted as a voter, and `admin replace-voter` is refused, here for [the layers that it lacks](former-archive-sheds-needed-layers.md). Set back to a follower, it exits at each start with "it is set up as a follower, but the cluster has a voter with id 5". So a refusal has changed something.
 
