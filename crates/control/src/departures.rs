@@ -12,7 +12,9 @@ impl Situation<'_> {
     /// Refuses if the chain would halt without this holder and those that are `stopping` too.
     pub fn check_may_stop(self, holder: ServerId, stopping: &BTreeSet<ServerId>) -> Result<()> {
         let (quorum, needed) = (self.map.floor.quorum, self.extents_at(self.map.floor.fold_to));
-        for extent in self.map.extents_of(holder).filter(|it| needed.contains(it)) {
+        // The map may have yet to drop a copy of another chain, which never counted.
+        let counts = |it: &ExtentId| needed.contains(it) && !self.is_foreign(*it, holder);
+        for extent in self.map.extents_of(holder).filter(counts) {
             let others = self.lasting(extent).map(|(it, _)| it.holder);
             let others = others.filter(|id| *id != holder && !stopping.contains(id)).count();
             // A surplus may be released for this holder's copy before the planner hears of the stop.

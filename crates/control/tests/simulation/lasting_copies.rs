@@ -275,3 +275,14 @@ fn a_holder_that_is_relieved_of_what_it_could_not_fetch_waits_too_and_a_spare_do
     world.run_until(4 * HOUR, |world| lack(world, id).is_none());
     assert_eq!(world.fewest_copies(|_| true), 3);
 }
+
+#[test]
+fn a_holder_whose_extents_are_of_another_chain_may_stop_whatever_the_map_still_lists() {
+    let (mut world, [id, second, third]) = three_holders();
+    let others = [second, third].into();
+    world.situation().check_may_stop(id, &others).unwrap_err();
+    world.holder(id).disk.extents.values_mut().for_each(|have| *have = Have::Foreign);
+    world.run(HOUR);
+    assert!(world.situation().map.extents_of(id).next().is_some());
+    world.situation().check_may_stop(id, &others).unwrap();
+}

@@ -430,7 +430,6 @@ fn an_archive_also_reads_a_span_that_it_opens_only_after_a_repair() {
 }
 
 #[test]
-#[should_panic(expected = "exit status: 0")]
 fn an_archive_with_the_only_sound_copy_of_a_witness_is_not_drained() {
     let shell = with_two_archives_and_no_scrub();
     // No repair can put a file there.

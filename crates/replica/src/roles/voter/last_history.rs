@@ -48,17 +48,22 @@ pub async fn check_may_stop(node: &Node, id: ServerId, twins: &[ServerId]) -> Re
     let had = join_all(twins.iter().map(|it| inventory_of(node, *it))).await;
     let had: Stock = had.iter().flatten().map(|it| &it.possible).sum();
     let unsafe_there = had.without(&window).without(&lasting_on(node, twins.iter()).await);
-    if unsafe_there.blocks.is_empty() {
+    if unsafe_there.is_empty() {
         return Ok(());
     }
-    let blocks = unsafe_there.blocks.within(&lasting_on(node, [id].iter()).await.blocks);
-    match store.canonical_among(Stock::of(blocks)).await?.blocks.first() {
-        None => Ok(()),
-        Some(block) => Err(Code::InvalidArgument.because(format!(
-            "server {id} has the only sound copy of old blocks, such as block {block}; wait until \
-             another archive has repaired its own"
-        ))),
-    }
+    let own = lasting_on(node, [id].iter()).await;
+    let blocks = unsafe_there.blocks.within(&own.blocks);
+    let orders = unsafe_there.orders.within(&own.orders);
+    let only_here = store.canonical_among(Stock { blocks, orders }).await?;
+    let what = match only_here.blocks.first() {
+        _ if only_here.is_empty() => return Ok(()),
+        Some(block) => format!("old blocks, such as block {block}"),
+        None => format!("the witnesses of {}", only_here.orders),
+    };
+    Err(Code::InvalidArgument.because(format!(
+        "server {id} has the only sound copy of {what}; wait until another archive has repaired \
+         its own"
+    )))
 }
 
 /// Fails unless the `staying` are known to have all that `leaver` may have, or that is `accepted`.
