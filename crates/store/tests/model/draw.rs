@@ -144,15 +144,19 @@ impl Draw {
     pub fn sound_items(&mut self, tree: &Tree, count: usize, repeats: bool) -> Vec<Item> {
         let (is_set, mut taken) = (tree.spec.kind == TreeKind::IndexedSet, HashSet::new());
         let mut items = Vec::new();
+        // A map takes the empty item only while its slot 0 is 0.
+        let mut pads = tree.leaves.first().is_none_or(|leaf| leaf.value == Field::ZERO);
         while items.len() < count {
             let key = if self.chance(60) { self.new_key() } else { self.any_key(tree) };
             // Few values, so that a slot is often written back as it was.
             let value = if tree.spec.kind == TreeKind::IndexedMap { self.below(3) } else { 0 };
             let allowed = taken.insert(key) || (repeats && !is_set);
             if self.chance(8) {
-                items.push(Item::EMPTY);
+                items.extend(pads.then_some(Item::EMPTY));
             } else if allowed && !(is_set && tree.listed.contains_key(&key)) {
-                items.push(Item { key, value: Field::from(value as u64) });
+                let item = Item { key, value: Field::from(value as u64) };
+                pads &= key != Field::ZERO || value == 0;
+                items.extend((pads || item != Item::EMPTY).then_some(item));
             }
         }
         items

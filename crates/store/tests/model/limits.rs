@@ -25,7 +25,9 @@ async fn rewrite(world: &mut World, draw: &mut Draw) {
     for (tree, id) in pair.state.trees.iter().zip((0..).map(TreeId)) {
         write = write.with(id, draw.sound_items(tree, 10, true));
     }
-    pair.run(&[write.into()]).await;
+    let write = Genesis::default().without_skipped_padding(write.into());
+    assert!(pair.state.clone().run(&write).is_ok());
+    pair.run(&[write]).await;
     assert!(world.commit(&mut pair).await);
 }
 
