@@ -57,6 +57,8 @@ An independent model tester, who wrote none of the changes, read the diffs of ev
 | `failed_look_ups::a_span_without_its_manifest_is_not_cut_where_a_read_has_failed` | It failed in CI, since no store now opens without its history. It gives that history up first |
 | The model of `chaos`, the store model's sound writes, and `executor_view::any_sequence_…` | They have [the rule for slot 0](bugs/slot-zero-write-is-skipped.md) |
 | `an_upgraded_cluster_admits_nameless_certificates_only_with_its_members_keys` | It waits for a late member's key to be admitted |
+| One test of `survivors` | Its restore gives `--allow-missing-history` |
+| `a_holder_that_is_relieved_…_and_a_spare_does_not` | New, in place of the deleted test above |
 | `outlived_stores::without_room_for_another_span_…` | It no longer excuses reads by key |
 
 ## The first full run of CI on these fixes

@@ -85,3 +85,7 @@ These were only read, or seen once.
 - The end of a long copy may cost a slower holder its extents.
 - An empty server believes the voters of its own config about the cluster's version, so a voter that was restored at a later version can spread it. A server with another founding says only "not in touch with a leader".
 - A stopping voter that has itself lost the leader does not stay for one that is catching up.
+- A holder's drain does not have its twins read, and an archive's passes if no other archive answers.
+- A backup with a history can still be left half folded. A span that is lost between `found` and the first start is not noticed.
+- At a load of about 90, `holders::a_follower_joins_by_one_copy_…` once timed out as it caught up. It was not traced.
+- `found` lets a failure to tidy up hide the first error.

@@ -57,7 +57,7 @@ It is not quite one function. An archive's blocks are judged by its store and a 
 ## What stands
 
 - A reading covers the spans that are open at that moment, up to their last compared block. One that opens after a repair, or whose blocks are ahead of a data directory that was put back, counts without having been read. `cli::readiness::an_archive_also_reads_a_span_that_it_opens_only_after_a_repair` is expected to fail.
-- An archive's drain compares blocks and not witnesses. `cli::readiness::an_archive_with_the_only_sound_copy_of_a_witness_is_not_drained` is expected to fail. It also passes if no twin answers.
+- An archive's drain passes if no twin answers. It [now compares witnesses too](bugs/drain-ignores-a-damaged-witness.md).
 - A drain or a removal of a *holder* does not have its twins read. A removal ends only when a successor has fetched and proved each extent, but a drain counts copies whose damage the scrub has yet to meet.
 - A rollout that goes by `/ready` alone is not guarded against a bit that flips on a *running* server after its reading. An archive's drain before each step guards its blocks.
 - A reading checks checksums. Content that is wrong under a sound checksum is left to `verify`.
