@@ -10,6 +10,8 @@
 
 **What failed.** The first fix kept the old store until the history had room. Its test passed, and the script then failed worse than before: a server that has not caught up since its start serves nobody, since it cannot know who is revoked.
 
+The spare index then let a backup or a restore pass whose disk had no room for its own, though a write-protected copy cannot build it again. `a_copy_with_no_room_to_join_its_history_to_its_state_or_to_index_it_is_refused` failed for that in CI. A span now remembers such an index, and those commands refuse it as before.
+
 **What stands.** If the layers' disk is full too, reads by key fail until one has room. Each start builds such an index again.
 
 **Tests.** `replica::followers::an_archive_with_a_full_history_searches_its_old_blocks_after_a_copy_of_the_state`. The store's `outlived_stores::without_room_for_another_span_it_serves_what_it_has_and_goes_on_later` used to excuse reads by key, and no longer does. No test cuts an append.

@@ -51,7 +51,9 @@ pub fn check_has_history(
              more copy of the base"
         );
     }
-    if let Some(fault) = archive.as_ref().and_then(|archive| archive.fault.as_ref()) {
+    if let Some(fault) =
+        archive.as_ref().and_then(|it| it.fault.as_ref().or(it.unsaved_index.as_ref()))
+    {
         bail!("its history cannot be served in full: {fault}");
     }
     let copied = archive.map(|archive| archive.blocks).unwrap_or_default();

@@ -167,6 +167,7 @@ impl TreeAt<'_> {
                 let built = self.build_keys(&disk, &spare, go_on);
                 let keys = built.and_then(|()| FoldedKeys::open(&disk, &spare));
                 let _or_before_the_next = disk.remove_all(&spare);
+                *span.unsaved_index.lock() = Some(full.clone());
                 keys.map_err(|_| full)
             }
             built => built,

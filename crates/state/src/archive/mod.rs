@@ -85,6 +85,8 @@ pub struct ArchiveSummary {
     pub fault: Option<Error>,
     /// The part of that which costs a copy blocks. A copy builds its own key indexes.
     pub damage: Option<Error>,
+    /// Why it has had to build a key index that ends with this process.
+    pub unsaved_index: Option<Error>,
     /// Those of its blocks that have lost their witnesses, or have yet to get them from a peer.
     pub unwitnessed: BlockSet,
 }

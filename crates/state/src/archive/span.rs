@@ -53,6 +53,8 @@ pub struct Span {
     /// The serials of the blocks with a record that failed its checksum.
     pub(super) damaged: Mutex<BTreeSet<u32>>,
     base_damage: Mutex<Option<Error>>,
+    /// Why a key index that is in use is not among its files.
+    pub(super) unsaved_index: Mutex<Option<Error>>,
     /// A damaged block, and a sound body for it that the later blocks leave no place for.
     pub(super) misfit: Mutex<Option<(BlockNumber, Bytes)>>,
     /// The first block whose body is known not to be the one that later blocks link into.
@@ -116,6 +118,7 @@ impl Span {
             is_retired: Mutex::default(),
             damaged: Mutex::default(),
             base_damage: Mutex::default(),
+            unsaved_index: Mutex::default(),
             misfit: Mutex::default(),
             astray_after: Mutex::default(),
             last: base.folded().0.into(),
@@ -191,6 +194,11 @@ impl Span {
 
     pub fn base_damage(&self) -> Option<Error> {
         self.base_damage.lock().clone()
+    }
+
+    /// Why the next open must build some key index again, which takes a disk that it can write.
+    pub fn unsaved_index(&self) -> Option<Error> {
+        self.unsaved_index.lock().clone()
     }
 
     /// The block that cannot be repaired in place, and its body. The span must be made again.

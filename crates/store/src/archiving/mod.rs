@@ -134,6 +134,7 @@ impl Store {
             disk_bytes: archived.archive.held().iter().map(Held::disk_bytes).sum(),
             fault,
             damage: archived.archive.damage(),
+            unsaved_index: archived.archive.spans().iter().find_map(|span| span.unsaved_index()),
             unwitnessed: archived.unwitnessed.lock().clone(),
         })
     }
