@@ -89,3 +89,4 @@ These were only read, or seen once.
 - A backup with a history can still be left half folded. A span that is lost between `found` and the first start is not noticed.
 - At a load of about 90, `holders::a_follower_joins_by_one_copy_…` once timed out as it caught up. It was not traced.
 - `found` lets a failure to tidy up hide the first error.
+- An archive whose deletions take 20 ms each fell 300 to 550 blocks behind a chain of 100 blocks a second, and was not ready meanwhile. So the script `archive-deletes-witnesses-as-it-folds` fails on a quick machine, though no witness is lost. A copy that waits for the archive passes.

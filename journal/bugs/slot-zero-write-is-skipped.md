@@ -24,3 +24,5 @@ No message, log entry or file changes, and logged blocks replay from steps, whic
 **Tests.** `padding::a_map_takes_the_empty_item_only_while_slot_zero_is_zero_or_its_caller_pads` and `a_view_and_a_verifying_view_refuse_alike`, which had asserted the skip. TypeScript's test of matches now runs on both kinds of genesis. Both connectors are compared with Aztec while slot 0 holds 5. The store's model has the rule, and so has TypeScript's `any steps give the answers and roots of a plain fork, through evictions and cuts`, which failed in CI because it expected the skip, as did Rust's `any_sequence_gives_what_a_plain_fork_gives_whatever_fails`. So did `losing_fork::a_loser_in_use_keeps_its_own_view_past_the_window` and `a_loser_over_the_pin_budget_gets_an_error_and_no_later_data`, which store a value in slot 0 and pad: the model of `chaos` lacked the rule. Their load is unchanged, but a fork's turn that pads is now refused. `limits::a_fork_that_is_revoked_while_it_reads_gets_its_own_view_or_an_error` hung: its padded writes were refused, by the store and the model alike, so its blocks were empty and passed no budget. The model tests' sound writes now leave out the padding that would be refused, which a write had skipped. The conformance runners in Python and TypeScript leave the padding out, as `forkwood run` does.
 
 **Cost.** A program or an older connector that pads its public writes is refused once slot 0 holds a value. Aztec's slots are hashes, so it never does there.
+
+**The independent checker** still expects the skip from its Python clients, so it now reports violations on two new seeds (97 and 231). Those that were read begin with this refusal, after which its model and the fork differ. It needs the rule, from a tester who did not write it.
