@@ -14,4 +14,6 @@
 
 **Tests.** `former_voters::a_new_client_leaves_an_earlier_voter_once_a_later_one_that_was_silent_answers`, and the end of the second test in TypeScript's `former-voters.test.ts`.
 
+TypeScript's `reads at one block share a request, however often its view is asked for` then failed once in CI, with an upload of -1,969 bytes. It counts the bytes of the open connections, and one had closed in between. By reading, that was the question to a seed that had been late. Its client now has one seed, and its assertion is the same.
+
 **Cost.** A client dials a configured address that stays dead once in 8 s.

@@ -132,7 +132,9 @@ test('a snapshot answers more reads at once than a request holds', async () => {
 });
 
 test('reads at one block share a request, however often its view is asked for', async () => {
-  await using network = await Network.before(cluster);
+  // A further seed that is late is asked again, on a connection whose bytes would count.
+  const servers = client.servers.slice(0, 1).map(({ address }) => address);
+  await using network = await Network.before(cluster, { servers });
   const uploadOf = async (view: () => View) => {
     const before = network.uploadedBytes;
     const indices = Array.from({ length: 128 }, (_, at) => at);
