@@ -193,6 +193,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [where-the-time-goes-2](where-the-time-goes-2.md) | The programs before and after on the same 500 machines, and what stands between the slot and its limit |
 | | [failures-at-the-peak](failures-at-the-peak.md) | The fixed schedule of failures, and its rehearsal |
 | | [where-the-time-goes-3](where-the-time-goes-3.md) | The third run at the full peak |
+| | [where-the-time-goes-4](where-the-time-goes-4.md) | The fourth run at the full peak |
 | | [apart-and-wide](apart-and-wide.md) | Clients apart from their servers, and 20 billion leaves |
 | | [figures-of-the-first-large-run](figures-of-the-first-large-run.md) | What the layout of one-core holders gave |
 | | [beside-nomt](beside-nomt.md) | The embedded store against a peer, and transfers a second with BLAKE3 |
