@@ -2,6 +2,7 @@
 
 use forkwood_client::{Client, ServerStatus, proto::Spread};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 #[derive(Clone, Debug, Default)]
 pub struct Reading {
@@ -9,6 +10,8 @@ pub struct Reading {
     pub statuses: BTreeMap<u64, ServerStatus>,
     /// If holders have taken the base over.
     spread: Option<Spread>,
+    /// When the answer came.
+    came: Option<Instant>,
 }
 
 impl Reading {
@@ -16,7 +19,7 @@ impl Reading {
         let overview = client.overview().await;
         let statuses = overview.servers.into_iter().filter_map(|row| Some((row.id, row.status?)));
         let spread = overview.spread.filter(|it| it.floor.is_some_and(|floor| floor.quorum > 0));
-        Self { statuses: statuses.collect(), spread }
+        Self { statuses: statuses.collect(), spread, came: Some(Instant::now()) }
     }
 
     pub fn sum(&self, of: impl Fn(&ServerStatus) -> u64) -> u64 {
@@ -54,26 +57,76 @@ pub fn growth(readings: &[Reading], counter: impl Fn(&ServerStatus) -> f64) -> V
 
 /// How much a counter grew from each reading to the next, on each server that the later one has.
 ///
-/// A server that missed a reading is charged at its next one. One that restarted counts from zero
-/// again, and what it spent between its last reading and its end is lost.
+/// A server that missed a reading is charged at its next one, and a status that is older than an
+/// earlier reading's adds nothing. One that restarted counts from zero again, and what it spent
+/// between its last reading and its end is lost.
 pub fn growth_by_server(
     readings: &[Reading],
     counter: impl Fn(&ServerStatus) -> f64,
 ) -> Vec<Vec<f64>> {
-    let mut last = BTreeMap::<u64, &ServerStatus>::new();
+    let mut newest = BTreeMap::<u64, Heard>::new();
     let mut grown = Vec::new();
     for reading in readings {
         let mut servers = Vec::new();
-        for (id, now) in &reading.statuses {
-            servers.push(match last.insert(*id, now) {
-                Some(then) if then.uptime_s <= now.uptime_s => {
-                    (counter(now) - counter(then)).max(0.0)
-                }
-                Some(_) => counter(now),
-                None => 0.0,
+        for (id, status) in &reading.statuses {
+            let now = Heard { status, at: reading.came };
+            let then = newest.entry(*id).or_insert(now);
+            servers.push(if now.follows_a_restart(then) {
+                *then = now;
+                counter(status)
+            } else if status.uptime_s > then.status.uptime_s {
+                (counter(status) - counter(std::mem::replace(then, now).status)).max(0.0)
+            } else {
+                0.0
             });
         }
         grown.push(servers);
     }
     grown.into_iter().skip(1).collect()
+}
+
+#[derive(Clone, Copy)]
+struct Heard<'a> {
+    status: &'a ServerStatus,
+    at: Option<Instant>,
+}
+
+impl Heard<'_> {
+    /// A lower uptime proves nothing, since the readings that wait out a pause are answered in any
+    /// order. And in a container every process has the same id.
+    fn follows_a_restart(&self, then: &Self) -> bool {
+        let between = self.at.zip(then.at).map(|(now, then)| now - then).unwrap_or_default();
+        let is_younger = self.status.uptime_s < then.status.uptime_s.min(between.as_secs_f64());
+        is_younger || self.status.pid != then.status.pid
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    /// Each reading is when it came, and the server's process, uptime and CPU time.
+    fn cpu_of(readings: &[(u64, u32, f64, f64)]) -> Vec<f64> {
+        let zero = Instant::now();
+        let reading = |&(came_s, pid, uptime_s, cpu_s)| Reading {
+            statuses: [(1, ServerStatus { pid, uptime_s, cpu_s, ..<_>::default() })].into(),
+            spread: None,
+            came: Some(zero + Duration::from_secs(came_s)),
+        };
+        growth(&Vec::from_iter(readings.iter().map(reading)), |status| status.cpu_s)
+    }
+
+    #[test]
+    fn readings_that_are_answered_out_of_order_charge_nothing_twice() {
+        let readings =
+            [(0, 7, 60.0, 20.0), (5, 7, 65.0, 23.0), (5, 7, 64.9, 22.0), (6, 7, 66.0, 24.0)];
+        assert_eq!(cpu_of(&readings), [3.0, 0.0, 1.0]);
+    }
+
+    #[test]
+    fn a_server_that_restarted_counts_from_zero() {
+        assert_eq!(cpu_of(&[(0, 1, 60.0, 20.0), (6, 1, 4.0, 2.0), (7, 1, 5.0, 3.0)]), [2.0, 1.0]);
+        assert_eq!(cpu_of(&[(0, 7, 1.0, 1.0), (6, 8, 4.0, 2.0)]), [2.0]);
+    }
 }
