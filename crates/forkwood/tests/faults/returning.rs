@@ -38,6 +38,7 @@ async fn bytes_sent(rig: &Rig, id: ServerId) -> Result<u64> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_woken_server_refuses_forks_while_it_gathers_its_layers_from_several() -> Result<()> {
     let rig = spread().await?;
+    let old = eventually(async || rig.probe.on(FOLLOWER).tip().await).await?.number;
     rig.cluster.pause(FOLLOWER)?;
     let tip = large_blocks(&rig, 8).await?;
     sleep(ABSENCE).await;
@@ -46,12 +47,15 @@ async fn a_woken_server_refuses_forks_while_it_gathers_its_layers_from_several()
     throttle(&rig, FOLLOWER, 1_000_000);
     rig.cluster.resume(FOLLOWER)?;
 
-    let status = rig.status_when(FOLLOWER, |it| it.joining || it.tip == tip.number.0).await?;
-    assert!(status.joining && !status.serves(), "{status:?}");
+    let status = rig.status_when(FOLLOWER, |it| it.returning || it.tip == tip.number.0).await?;
+    assert!(status.returning && !status.serves(), "{status:?}");
+    // A slot does not wait for a server that is joining, and must wait for one that takes forks.
+    rig.probe.on(FOLLOWER).fork(Some(old)).await?;
+    assert!(!status.joining, "{status:?}");
     let refusal = rig.probe.on(FOLLOWER).fork(Some(tip.number)).await.err().expect("it lacks that");
     assert!(refusal.code == Code::Unavailable && refusal.message.contains("missed"), "{refusal}");
     let status = rig.status_when(FOLLOWER, |it| it.serves()).await?;
-    assert_eq!((status.tip, status.joining), (tip.number.0, false));
+    assert_eq!((status.tip, status.returning), (tip.number.0, false));
     let first = bytes_sent(&rig, voters[1]).await? - before[0];
     let second = bytes_sent(&rig, voters[2]).await? - before[1];
     assert!(first.min(second) * 4 > first.max(second), "{first} and {second} bytes");
@@ -77,7 +81,7 @@ async fn a_plain_forks_commit_waits_for_a_server_that_catches_up() -> Result<()>
     let tip = tokio::select! { tip = absence => tip?, never = renewals => never };
     rig.network.heal();
     throttle(&rig, FOLLOWER, 1_000_000);
-    rig.status_when(FOLLOWER, |it| it.joining || it.tip == tip.number.0).await?;
+    rig.status_when(FOLLOWER, |it| it.returning || it.tip == tip.number.0).await?;
 
     let began = Instant::now();
     let refusal = fork.commit(vec![]).await.unwrap_err();
@@ -91,12 +95,12 @@ async fn a_plain_forks_commit_waits_for_a_server_that_catches_up() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_server_that_only_lags_never_counts_as_joining() -> Result<()> {
+async fn a_server_that_only_lags_never_counts_as_returning() -> Result<()> {
     let rig = spread().await?;
     throttle(&rig, FOLLOWER, 500_000);
     let tip = large_blocks(&rig, 8).await?;
-    let status = rig.status_when(FOLLOWER, |it| it.joining || it.tip == tip.number.0).await?;
-    assert!(!status.joining, "{status:?}");
+    let status = rig.status_when(FOLLOWER, |it| it.returning || it.tip == tip.number.0).await?;
+    assert!(!status.returning && !status.joining, "{status:?}");
     rig.finish(None).await.map(drop)
 }
 
@@ -112,7 +116,7 @@ async fn a_follower_goes_back_to_its_relay_only_once_that_has_caught_up() -> Res
     sleep(ABSENCE).await;
     throttle(&rig, id, 1_000_000);
     rig.cluster.resume(id)?;
-    rig.status_when(id, |it| it.joining).await?;
+    rig.status_when(id, |it| it.returning).await?;
     loop {
         let own = rig.status_when(FOLLOWER, |_| true).await?.relay;
         if rig.status_when(id, |_| true).await?.tip == tip.number.0 {

@@ -41,8 +41,10 @@ pub struct ReplicaStatus {
     pub phase: Phase,
     /// Why the phase is not `Serving`, or what is wrong with the disk. Empty when all is well.
     pub reason: String,
-    /// It has not caught up since it started, or was last away. One that falls behind is not joining.
+    /// It has not caught up since it started. One that falls behind is not joining.
     pub is_joining: bool,
+    /// It has been away, and still lacks blocks that it missed.
+    pub is_returning: bool,
     pub leader: Option<ServerId>,
     pub term: u64,
     /// Log entries applied to the store. The gap to another server's count is the lag.

@@ -17,7 +17,8 @@ pub struct Word {
 
 impl From<ServerStatus> for Word {
     fn from(it: ServerStatus) -> Self {
-        Self { stays: !it.draining, serves: it.serves(), joins: it.joining && !it.draining }
+        let joins = (it.joining || it.returning) && !it.draining;
+        Self { stays: !it.draining, serves: it.serves(), joins }
     }
 }
 

@@ -74,6 +74,7 @@ impl Node {
             catching_up: takes_forks && lack.is_some(),
             waiting_for: hung_read().unwrap_or(replica.reason),
             joining: replica.is_joining,
+            returning: replica.is_returning,
             leader: replica.leader.map(|id| id.0),
             term: replica.term,
             cluster_version: self.replica.version().0,
