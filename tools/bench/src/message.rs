@@ -52,6 +52,11 @@ pub enum Notice {
     Slot(u32),
     Build(Round),
     Proposed(Round, Box<Proposal>),
+    /// As much of that as builders need: this slot's block on `base` waits for its votes.
+    Undecided {
+        slot: u32,
+        base: BlockNumber,
+    },
     /// Enough validators agree. The proposer and these validators send the commit.
     Agreed(Round, Vec<u32>),
     Dropped(Round),

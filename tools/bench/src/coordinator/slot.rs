@@ -144,6 +144,7 @@ impl Coordinator {
 
     fn proposed(&self, round: Round, state: &mut RoundState, at: Instant, proposal: Proposal) {
         self.announce(Notice::Proposed(round, Box::new(proposal.clone())));
+        self.announce(Notice::Undecided { slot: round.slot, base: proposal.recipe.base });
         let on_block = |&validator: &u32| {
             round.block_of(&self.workload, validator, &proposal.recipe) == proposal.recipe
         };

@@ -85,12 +85,13 @@ impl Process {
             Notice::Chain(_) | Notice::Ahead(_) | Notice::Slot(_) => Urgency::WithTheNext,
             Notice::Build(_) | Notice::Dropped(_) | Notice::End => Urgency::Now,
             Notice::Proposed(..) if plays(Role::Validator) => Urgency::Now,
+            Notice::Undecided { .. } if plays(Role::Builder) => Urgency::Now,
             Notice::Agreed(round, racers) if proposes(round) || racers.iter().any(races) => {
                 Urgency::First
             }
             // Each validator keeps its fork until it hears that it is not to race.
             Notice::Agreed(..) if workload.racers > 1 && plays(Role::Validator) => Urgency::Now,
-            Notice::Proposed(..) | Notice::Agreed(..) => Urgency::Never,
+            Notice::Proposed(..) | Notice::Undecided { .. } | Notice::Agreed(..) => Urgency::Never,
         }
     }
 }

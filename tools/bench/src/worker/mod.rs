@@ -157,13 +157,13 @@ impl Worker {
                         turn.validate(proposal.clone(), recording.clone())
                     });
                 }
+                Notice::Undecided { slot, base } => self.undecided.note_proposal(slot, base),
                 Notice::Agreed(round, racers) => {
                     self.rounds.get(&round).map(|open| open.racers.send_replace(Some(racers)));
                 }
                 Notice::Dropped(round) => _ = self.rounds.remove(&round),
                 Notice::End => break,
             }
-            self.undecided.note_tip(self.newest_block());
         }
         // Losing builders may still be at work. What is cancelled is counted as it is dropped.
         let Shared { turns, background, ending, .. } = &*self.shared;
@@ -222,10 +222,10 @@ impl Worker {
         let racers = watch::Sender::new(None);
         let stop = self.shared.ending.child_token();
         self.rounds.insert(round, OpenRound { since: Instant::now(), racers, stop });
-        let mut undecided = std::mem::take(&mut self.undecided);
+        let (mut undecided, tip) = (std::mem::take(&mut self.undecided), self.newest_block());
         self.take_turns(round, Role::Builder, |turn| {
-            let building = undecided.turn_of(&turn.shared.workload, turn.number, round.slot);
-            async move { turn.build(building.await).await }
+            let claim = undecided.claim(&turn.shared.workload, turn.number, round.slot, tip);
+            turn.build(claim)
         });
         self.undecided = undecided;
         if round.attempt == 0 {

@@ -3,7 +3,7 @@
 use super::ahead;
 use super::echo::Recording;
 use super::execute::{Executed, execute};
-use super::late::Building;
+use super::late::Claim;
 use super::script::ExecutionOptions;
 use super::shared::Shared;
 use super::verify;
@@ -34,18 +34,21 @@ pub struct Turn {
 }
 
 impl Turn {
-    pub async fn build(mut self, turn: Building) {
+    pub async fn build(mut self, claim: Claim) {
         let shared = &self.shared.clone();
         let workload = &shared.workload;
         let proposes = self.round.proposer(workload) == self.number;
-        let (mut rng, mut options) = self.prepare("builder");
+        let (rng, mut options) = self.prepare("builder");
         (options.revert_share, options.sampled) =
             (workload.revert_share(), options.sampled || proposes);
         let content = rng.named("block");
         let recipe_on = |base| Recipe::new(workload, base, &mut content.clone());
-        let building = execute(shared, &self.client, None, recipe_on, options, None, &mut rng);
-        let Some(mut built) = measured(shared, Kind::Build, building).await else { return };
-        drop(turn);
+        let building = claim.run(|| async {
+            let mut rng = rng.clone();
+            let building = execute(shared, &self.client, None, recipe_on, options, None, &mut rng);
+            Some((measured(shared, Kind::Build, building).await?, rng))
+        });
+        let Some((mut built, mut rng)) = building.await.flatten() else { return };
         if !proposes {
             let split = built.split(&self.client);
             self.finished(Kind::Build, &mut built, *split).await;
