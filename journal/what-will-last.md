@@ -26,6 +26,20 @@
 | How the map remembers whom a fetch replaces | It keeps that holder's holding, without a seat, until the extent has all its copies again | A new field would change the stored map and the log's entries |
 | A voter that has lost its history | The archives' own rule, with nothing on its side: it is unready if another archive has old blocks | Always unready: an only archive that is emptied has nothing to wait for either |
 
+## What has been read
+
+At first one flag a server said so, and [what came to count after the pass](bugs/reading-skips-a-span-that-opens-later.md) went unread. Now each span, order and extent that was found on the disk is unread until this process has read it.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| What to read when more comes to count | Only that | A whole pass again would run at each block while a chain catches up with its history |
+| A span that this process has just copied | It is read once more, as any span that opens | An exception would have to know which of its layers were there before |
+| Blocks on the tapes that the chain has yet to compare | A doubt once the chain has made them all final. Until then the span is sound only up to its last compared block | A doubt at once would never end on an idle cluster that was restored to an earlier block |
+| A reading that ends between an inventory and the check for doubts | `Store::sure_inventory` takes a second inventory, and repeats if less is sound | A check before and after misses a span that opens and is read in between |
+| When an extent is read | Once each stripe has been seen sound. One that fails is read again after its repair | The list of suspects is bounded, and drops those of an extent that is set aside |
+
+By reading, an archive whose history is ahead of a restored chain is unready for up to 100 ms each time that a block of that history becomes final again. That was not measured.
+
 ## Costs
 
 An archive serves at once after a restart, and is ready when one thread has read its history. These are three restarts each, of the debug build, on three cores of a machine at a load of 75, with a first state of a million leaves a tree:
@@ -56,7 +70,6 @@ It is not quite one function. An archive's blocks are judged by its store and a 
 
 ## What stands
 
-- A reading covers the spans that are open at that moment, up to their last compared block. One that opens after a repair, or whose blocks are ahead of a data directory that was put back, counts without having been read. `cli::readiness::an_archive_also_reads_a_span_that_it_opens_only_after_a_repair` is expected to fail.
 - An archive's drain passes if no twin answers. It [now compares witnesses too](bugs/drain-ignores-a-damaged-witness.md).
 - A drain or a removal of a *holder* does not have its twins read. A removal ends only when a successor has fetched and proved each extent, but a drain counts copies whose damage the scrub has yet to meet.
 - A rollout that goes by `/ready` alone is not guarded against a bit that flips on a *running* server after its reading. An archive's drain before each step guards its blocks.

@@ -6,6 +6,6 @@
 
 **Cause.** A span remembers at most 4,096 damaged blocks, and leaves the rest to the next scrub. Once those were repaired, it counted as sound.
 
-**Fix.** After a pass that has met 1,024 damaged blocks in a span, that span counts only once it has been repaired and read again. Less damage costs no second reading.
+**Fix.** A span that has had to forget a damaged block counts only once it has been repaired and read again. Less damage costs no second reading.
 
 **Test.** The store's `orders::a_history_lasts_only_once_all_the_damage_that_a_reading_has_met_is_repaired`.

@@ -20,6 +20,9 @@ pub struct ExtentReport {
     pub block: BlockNumber,
     /// Why some of its records are damaged and could not be repaired so far. The rest is served.
     pub damage: Option<Error>,
+    /// Whether some of it was on the disk at the start, and [`Holder::read_extents`] has yet to see
+    /// that sound. It may then have damage that nothing shows.
+    pub is_unread: bool,
     /// Its disk space, without its share of the key index.
     pub bytes: u64,
 }
@@ -65,6 +68,17 @@ pub(crate) struct Entry {
     pub is_partial: bool,
     /// The last block in its spool, from the start of a fetch until that copy is proved.
     pub pulled: Option<BlockNumber>,
+    pub unread: Unread,
+}
+
+/// What of a copy this process has neither written, nor seen to be sound.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) enum Unread {
+    #[default]
+    Nothing,
+    All,
+    /// These failed when they were last read.
+    Stripes(Vec<u64>),
 }
 
 /// Whether an entry's copy may be folded.
@@ -162,7 +176,8 @@ impl Holder {
                 Standing::Good => Condition::Joining,
             };
             let bytes = self.inner.files.disk_bytes(extent);
-            ExtentReport { extent, condition, block, damage: entry.damage, bytes }
+            let is_unread = entry.unread != Unread::Nothing;
+            ExtentReport { extent, condition, block, damage: entry.damage, is_unread, bytes }
         };
         entries.into_iter().map(report).collect()
     }

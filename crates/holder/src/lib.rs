@@ -11,7 +11,7 @@
 //! | `answering` | Queries and pieces, for peers |
 //! | `following`, `folding` | Getting slices, and folding them |
 //! | `taking`, `spool` | Fetching another extent |
-//! | `repairing`, `verifying` | Finding damage, and repairing it |
+//! | `reading`, `repairing`, `verifying` | Finding damage, and repairing it |
 //! | `backing_up`, `restoring`, `local_store` | Backups, and the stores in the same process |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -27,6 +27,7 @@ mod folding;
 mod following;
 mod local_store;
 mod open;
+mod reading;
 mod repairing;
 mod restoring;
 mod seeding;
@@ -51,7 +52,7 @@ use forkwood_transfer::peers::{Link, Peers, with_link};
 use forkwood_trees::{Code, ExtentId, ExtentLevel, Genesis, Result, ServerId, TreeId};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use tokio::sync::watch;
 
@@ -95,6 +96,7 @@ struct Inner {
     slices_refused: AtomicU64,
     repairs: AtomicU64,
     scrubs: AtomicU64,
+    has_read_indexes: AtomicBool,
     _lock: DirectoryLock,
     /// Last, so that it tells those who wait that the directory is free.
     dropped: watch::Sender<()>,

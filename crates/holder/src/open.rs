@@ -1,6 +1,6 @@
 //! Coming back up from a holder's directory, wherever a crash has left it.
 
-use crate::copies::{Entry, ExtentCopy, Standing};
+use crate::copies::{Entry, ExtentCopy, Standing, Unread};
 use crate::files::{Crowns, Files, Identity, Journal, Place, Saved};
 use crate::{Holder, Inner, Upkeep};
 use forkwood_disk::may_exist;
@@ -74,6 +74,7 @@ impl Inner {
             slices_refused: Default::default(),
             repairs: Default::default(),
             scrubs: Default::default(),
+            has_read_indexes: Default::default(),
             _lock: lock,
             dropped: Default::default(),
         };
@@ -133,7 +134,8 @@ impl Inner {
             failed => at_home().or(failed),
         };
         let progress = self.saved_progress(extent).filter(|_| !is_complete);
-        let mut entry = Entry { is_partial: progress.is_some(), ..Entry::default() };
+        let mut entry =
+            Entry { is_partial: progress.is_some(), unread: Unread::All, ..Entry::default() };
         let mut fetched_at = progress.map(|it| it.manifest.folding.folded);
         match opened {
             Some(Ok(mut copy)) => {

@@ -18,15 +18,12 @@ use forkwood_transfer::repair::PIECES_PER_ROUND;
 use forkwood_trees::{BlockNumber, Code, Result, TreeState};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// The pause before each pass of the scrub or the audit, as the bytes that the scrub could have read
 /// meanwhile. By default that is a minute, so that a holder with little to check is idle.
 const PAUSE_BYTES: u64 = 512 << 20;
-
-const REPAIR_POLL: Duration = Duration::from_millis(20);
 
 /// The block that is being folded, and its trees.
 pub(crate) type Coming<'a> = Option<(BlockNumber, &'a [TreeState])>;
@@ -36,24 +33,6 @@ pub(crate) type Coming<'a> = Option<(BlockNumber, &'a [TreeState])>;
 const BUSY_SCRUB_SLOWDOWN: u64 = 4;
 
 impl Holder {
-    /// Reads every extent at full speed, since the scrub takes hours to meet what has happened to a
-    /// stopped disk. It returns once any damage is repaired, or shows in [`Holder::extents`].
-    pub async fn read_extents(&self) -> Result<()> {
-        let (inner, upkeep) = (self.inner.clone(), Arc::downgrade(&self._upkeep));
-        let go_on = move || match upkeep.strong_count() {
-            0 => Err(Code::Unavailable.because("the holder has been closed")),
-            _ => Ok(()),
-        };
-        let read = move || {
-            inner.here.scrub(&mut |_| go_on())?;
-            while inner.awaits_repair() {
-                go_on().map(|()| std::thread::sleep(REPAIR_POLL))?;
-            }
-            Ok(())
-        };
-        forkwood_sched::off_thread(read).await
-    }
-
     /// Does at once one turn of what its threads do: the scrub, the audit and the repairs. It blocks.
     pub fn scrub(&self) {
         let open = &AtomicBool::new(true);
@@ -246,14 +225,6 @@ impl Inner {
                 return drop(rest(began.elapsed(), open));
             }
         }
-    }
-
-    /// Whether pieces are noted as damaged, and no repair has failed yet.
-    fn awaits_repair(&self) -> bool {
-        // One that is under way has taken its pieces off the list.
-        let _no_repair = self.work.lock();
-        let has_pieces = self.here.damage.lock().has_pieces();
-        has_pieces && self.copies(|it| it.damage.is_some()).is_empty()
     }
 
     /// One pass over the checksums.

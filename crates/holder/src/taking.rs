@@ -1,7 +1,7 @@
 //! Fetching an extent from its donors, beside any copy of it that is here.
 
 use crate::Inner;
-use crate::copies::{Entry, Standing};
+use crate::copies::{Entry, Standing, Unread};
 use crate::files::Place;
 use forkwood_state::base::{Cut, Floor};
 use forkwood_state::piece::Proved;
@@ -45,9 +45,10 @@ impl Inner {
             return Err(Code::Unavailable.because(why));
         }
         let saved = self.saved_progress(extent).filter(|_| entry.is_partial);
-        let mut progress = match saved.filter(|_| entry.reached() >= drop_to) {
-            Some(saved) => saved,
-            None => self.begin_fetch(link, extent, floor)?,
+        let (mut progress, unread) = match saved.filter(|_| entry.reached() >= drop_to) {
+            // Its first pieces may be from before the start.
+            Some(saved) => (saved, Unread::All),
+            None => (self.begin_fetch(link, extent, floor)?, Unread::Nothing),
         };
         let fetched_bytes = self.piece_bytes.load(Relaxed);
         let (disk, incoming) = (&self.files.disk, self.files.path(extent, Place::Incoming));
@@ -79,7 +80,7 @@ impl Inner {
         let copy = self.open_copy(extent, Place::Incoming)?;
         self.update(extent, |entry| {
             (entry.copy, entry.damage, entry.is_partial) = (Some(copy), None, false);
-            entry.wrong_stripes.clear();
+            (entry.wrong_stripes, entry.unread) = (Vec::new(), unread);
         });
         self.set_aside(extent, Standing::Good)?;
         Ok(disk.remove(&self.progress_path(extent))?)

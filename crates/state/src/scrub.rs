@@ -25,6 +25,11 @@ impl HeldParts {
             // Damage is seldom alone, so the next stripe then follows at once.
             throttle(self.check_stripe(layout, piece.index).unwrap_or(0))?;
         }
+        self.scrub_indexes(throttle)
+    }
+
+    /// The part of that for the indexes.
+    pub fn scrub_indexes(&self, throttle: Throttle) -> Result<()> {
         self.layouts.iter().try_for_each(|layout| self.scrub_keys(layout.tree, throttle))
     }
 

@@ -393,20 +393,26 @@ fn a_drain_and_a_removal_have_the_history_that_remains_read_first() {
     }
 }
 
-#[test]
-fn a_holder_that_was_stopped_is_ready_only_once_it_has_read_and_repaired_its_extents() {
+/// Both holders are stopped, and the first has damage in the largest of its files of that kind.
+fn with_a_damaged_holder(extension: &str, offset: u64) -> Shell {
     // Any start reads an extent's first stripe, so these have more.
     let options = "--leaves 60000 --extent-level 16 --voters 1 --holders 2 --copies 2";
     let shell = Shell::with_cluster(options);
     shell.ok(&format!("admin set scrub_bytes_per_s=0 {CLUSTER}"));
     shell.until_spread_over(2..=3);
     ["c/node-2/pid", "c/node-3/pid"].into_iter().for_each(|pid| shell.kill(pid));
-    let largest = "$(ls -S $(find . -name '*.leaves') | head -1)";
+    let largest = format!("$(ls -S $(find . -name '*.{extension}') | head -1)");
     shell.sh(
         "c/node-2/data",
-        &format!("printf damage | dd of={largest} bs=9 seek=300000 conv=notrunc"),
+        &format!("printf damage | dd of={largest} bs=1 seek={offset} conv=notrunc"),
     );
     shell.fails("verify --data c/node-2/data", &["corrupt:"]);
+    shell
+}
+
+#[test]
+fn a_holder_that_was_stopped_is_ready_only_once_it_has_read_and_repaired_its_extents() {
+    let shell = with_a_damaged_holder("leaves", 2_700_000);
     let damaged = Run::start(&shell, 2);
     damaged.until_unready_for("has yet to fetch 1 of");
     let twin = Run::start(&shell, 3);
@@ -416,13 +422,42 @@ fn a_holder_that_was_stopped_is_ready_only_once_it_has_read_and_repaired_its_ext
 }
 
 #[test]
-#[should_panic(expected = "block 3 of the archive")]
+fn a_holder_also_reads_the_extents_that_it_serves_only_later() {
+    // It then serves none at its start. Indexing them again reads their leaves, but no nodes.
+    let shell = with_a_damaged_holder("nodes", 40_000);
+    shell.sh("c/node-2/data", "rm $(find . -name crowns)");
+    let damaged = Run::start(&shell, 2);
+    eventually("its probe passes", || damaged.is_ready());
+    drop(damaged);
+    shell.ok("verify --data c/node-2/data");
+}
+
+#[test]
 fn an_archive_also_reads_a_span_that_it_opens_only_after_a_repair() {
     let shell = with_two_archives_and_no_scrub();
     shell.kill("c/node-2/pid");
     flip_a_bit_of_the_history(&shell, 2);
     let damage = "printf damage | dd of=part-1/manifest bs=1 seek=24 conv=notrunc";
     shell.sh("c/node-2/data/archive/0/base", damage);
+    let damaged = Run::start(&shell, 2);
+    eventually("its probe passes", || damaged.is_ready());
+    drop(damaged);
+    shell.ok("verify --data c/node-2/data");
+}
+
+#[test]
+fn an_archive_also_reads_the_blocks_that_are_ahead_of_its_data_directory() {
+    let shell = Shell::with_cluster("--voters 1 --archives 2 --history-blocks 8");
+    shell.ok(&format!("admin set scrub_bytes_per_s=0 {CLUSTER}"));
+    shell.commit_blocks(CLUSTER, 1..=1);
+    shell.kill("c/node-2/pid");
+    shell.sh("c/node-2", "cp -a data old");
+    let run = Run::start(&shell, 2);
+    shell.commit_blocks(CLUSTER, 2..=12);
+    (1..=3).for_each(|id| until_status(&shell, id, "folded", json!(5)));
+    drop(run);
+    shell.sh("c/node-2", "rm -rf old/archive && mv data/archive old && rm -r data && mv old data");
+    flip_a_bit_of_the_history(&shell, 2);
     let damaged = Run::start(&shell, 2);
     eventually("its probe passes", || damaged.is_ready());
     drop(damaged);

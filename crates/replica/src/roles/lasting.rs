@@ -63,7 +63,7 @@ async fn compare(node: &Node) {
     }
     node.applier.reach(node.read_index.count().await).await;
     let lack = lacked_history(node).await.unwrap_or_else(|error| Some(error.message));
-    // A repair may have ended meanwhile, whose span has yet to be read again.
+    // What was found while there is a doubt is not to outlast that.
     let found = has_no_doubt().then_some(lack);
     node.progress.lock().lacked_history = found;
     sleep(PERIOD).await;
@@ -74,10 +74,12 @@ async fn compare(node: &Node) {
 async fn lacked_history(node: &Node) -> Result<Option<String>> {
     let (position, store) = (node.applier.position(), node.applier.store()?);
     let own = position.registry.histories_of(node.me.id).unwrap_or_default();
-    let (shown, summary) = (store.inventory().await?, store.archive());
+    // The inventory comes last, so that it has any span that the summary has.
+    let (tip, summary) = (store.tip().number, store.archive());
+    let shown = store.sure_inventory().await?;
     let (ranges, fault) = summary.map(|it| (it.blocks, it.fault)).unwrap_or_default();
     // What its spans have yet to get is in its store.
-    let coming = BlockSet::from_iter(ranges).with(&BlockSet::after(shown.tip));
+    let coming = BlockSet::from_iter(ranges).with(&BlockSet::after(tip));
     let has = Stock {
         blocks: shown.sound.blocks.with(&coming.without(&shown.intake.written)),
         orders: shown.possible.orders.with(&BlockSet::after(shown.tip)),

@@ -121,7 +121,9 @@ impl Archive {
         sound.retain(|held| held.span.is_sound() && held.lasting_damage().is_none());
         inventory.sound.blocks = BlockSet::from_iter(sound.iter().filter_map(|held| {
             let (first, last) = held.readable()?.into_inner();
-            Some(first..=if held.is_growing() && takes_blocks { tip } else { last })
+            // Blocks that are on the tapes already will count in place of the store's, unread.
+            let gets_the_stores = held.is_growing() && takes_blocks && held.span.can_grow();
+            Some(first..=if gets_the_stores { tip } else { last })
         }));
         // Where a span ends that did not open is not known.
         let unopened = self.unopened().into_iter().map(|origin| origin..=tip);

@@ -17,6 +17,7 @@ mod renew;
 mod span;
 mod strangers;
 mod tape;
+mod unread;
 mod verify;
 mod window;
 mod write;

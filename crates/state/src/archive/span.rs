@@ -6,6 +6,7 @@
 use super::compare::Rest;
 use super::lows::Lows;
 use super::tape::Tape;
+use super::unread::Unread;
 use crate::base::Base;
 use crate::layer::outline::Outline;
 use crate::record::{self, CHECKSUM_BYTES};
@@ -31,7 +32,7 @@ pub(super) const LOWS: &str = "lows-";
 const ADDRESS_BYTES: usize = 8 + 4 + CHECKSUM_BYTES;
 /// How many layers' heads are cached, at about a kilobyte each.
 const CACHED_LAYERS: usize = 4096;
-/// What is left out is found again later.
+/// What is left out is found by another reading, once these are repaired.
 const MAX_DAMAGED_BLOCKS: usize = 4096;
 
 /// Long work calls this between its steps, and ends with its error.
@@ -61,6 +62,7 @@ pub struct Span {
     pub(super) astray_after: Mutex<Option<BlockNumber>>,
     last: AtomicU64,
     rest: Mutex<Rest>,
+    pub(super) unread: Mutex<Unread>,
     /// Direct-mapped by serial.
     cached: Vec<Mutex<Option<Arc<Located>>>>,
 }
@@ -123,6 +125,7 @@ impl Span {
             astray_after: Mutex::default(),
             last: base.folded().0.into(),
             rest: Rest::Nothing.into(),
+            unread: Mutex::default(),
             cached: (0..CACHED_LAYERS).map(|_| Mutex::default()).collect(),
             base,
             base_dir,
@@ -161,9 +164,10 @@ impl Span {
         self.rest().written().unwrap_or(self.last())
     }
 
-    /// Leaves the blocks up to `written` to be compared.
+    /// Leaves the blocks up to `written` to be compared, and to be read.
     pub(super) fn set_written(&self, written: BlockNumber) {
         if written > self.last() {
+            self.unread.lock().found = written;
             self.set_rest(Rest::Ahead(written));
         }
     }
@@ -365,6 +369,7 @@ impl Span {
         damaged.insert(serial);
         // A repair needs the blocks before it, so the oldest stay.
         if damaged.len() > MAX_DAMAGED_BLOCKS {
+            self.note_hidden_damage();
             damaged.pop_last();
         }
         error.code.because(format!("block {serial} of the archive: {}", error.message))

@@ -76,8 +76,18 @@ impl Span {
         throttle: &mut dyn FnMut(u64) -> Result<()>,
     ) -> Result<()> {
         for (tree, groups) in self.steps_of_all_groups(first) {
-            let paths = block_on(tree.read_paths(groups.collect()));
-            throttle(paths.map_or(0, |paths| size_of_val(&paths.leaves[..]) as u64))?;
+            let bytes = match block_on(tree.read_paths(groups.collect())) {
+                Ok(paths) => size_of_val(&paths.leaves[..]) as u64,
+                Err(error) if error.code != Code::Corrupt => return Err(error),
+                // The step has ended there, and the repair of a layer would not cover its rest.
+                Err(_) => {
+                    if !self.is_sound() {
+                        self.note_hidden_damage();
+                    }
+                    0
+                }
+            };
+            throttle(bytes)?;
         }
         Ok(())
     }

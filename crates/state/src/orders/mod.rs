@@ -125,11 +125,40 @@ impl Orders {
         chain: &RwLock<Chain>,
         throttle: &mut dyn FnMut(u64) -> Result<()>,
     ) -> Result<BlockSet> {
+        self.read_files(chain, |shelf| Ok(shelf.list()?.files), throttle)
+    }
+
+    /// [`Orders::scrub`] for the files that this process has neither read nor written.
+    pub fn scrub_unread(
+        &self,
+        chain: &RwLock<Chain>,
+        throttle: &mut dyn FnMut(u64) -> Result<()>,
+    ) -> Result<BlockSet> {
+        self.read_files(chain, |shelf| Ok(shelf.known()?.unread), throttle)
+    }
+
+    /// Whether there is such a file of a block up to `tip`. It does not block.
+    pub fn has_unread(&self, tip: BlockNumber) -> bool {
+        self.shelves().any(|shelf| shelf.has_unread(tip))
+    }
+
+    fn read_files(
+        &self,
+        chain: &RwLock<Chain>,
+        files_of: fn(&Shelf) -> Result<BlockSet>,
+        throttle: &mut dyn FnMut(u64) -> Result<()>,
+    ) -> Result<BlockSet> {
         let (mut damaged, mut outcome) = (BlockSet::default(), Ok(()));
+        let tip = chain.read().tip().number;
         for shelf in self.shelves() {
-            for block in shelf.list()?.files.numbers() {
+            for block in files_of(shelf)?.numbers() {
                 // The file of a block that is yet to come may be half written.
-                let Some(header) = header_if_had(chain, block)? else { continue };
+                let Some(header) = header_if_had(chain, block)? else {
+                    if block <= tip {
+                        shelf.pass_over(block);
+                    }
+                    continue;
+                };
                 match shelf.read(block, Some(&header)) {
                     Ok(order) => throttle(order.map_or(0, |it| it.0.len() as u64))?,
                     Err(error) if error.code == Code::Corrupt => damaged.insert(block),

@@ -26,6 +26,8 @@ pub(super) struct Known {
     pub unreadable: BlockSet,
     /// Those that are whole, but of another chain's block with the same number.
     pub foreign: BlockSet,
+    /// Those that only a listing has shown.
+    pub unread: BlockSet,
 }
 
 impl Known {
@@ -58,6 +60,15 @@ impl Shelf {
         known.damaged.with(&known.unreadable)
     }
 
+    pub fn has_unread(&self, tip: BlockNumber) -> bool {
+        self.known.lock().unread.first().is_some_and(|first| first <= tip)
+    }
+
+    /// For a file whose number no block will ever have.
+    pub fn pass_over(&self, block: BlockNumber) {
+        self.known.lock().unread.remove(block);
+    }
+
     pub fn list(&self) -> Result<Known> {
         let names = if self.disk.exists(&self.dir)? { self.disk.list(&self.dir)? } else { vec![] };
         let blocks = names.iter().filter_map(|name| name.parse().ok().map(BlockNumber));
@@ -70,7 +81,9 @@ impl Shelf {
             }
         }
         let mut known = self.known.lock();
-        known.files.extend(listed.ranges());
+        let new = listed.without(&known.files);
+        known.files.extend(new.ranges());
+        known.unread.extend(new.ranges());
         known.is_listed = true;
         Ok(known.clone())
     }
@@ -117,12 +130,13 @@ impl Shelf {
     }
 
     fn note(&self, block: BlockNumber, found: Found) {
-        let Known { files, damaged, unreadable, foreign, .. } = &mut *self.known.lock();
+        let Known { files, damaged, unreadable, foreign, unread, .. } = &mut *self.known.lock();
         for (set, is_among) in [
             (files, found != Found::Nothing),
             (damaged, found == Found::Damaged),
             (unreadable, found == Found::Unreadable),
             (foreign, found == Found::Foreign),
+            (unread, false),
         ] {
             if is_among { set.insert(block) } else { set.remove(block) }
         }

@@ -13,6 +13,7 @@ use forkwood_state::archive::{Archive, ArchiveSummary, Held, Keys, Span};
 use forkwood_state::chain::Chain;
 use forkwood_state::inventory::BlockSet;
 use forkwood_state::layer::Layer;
+use forkwood_state::scrub::Throttle;
 use forkwood_transfer::repair::pull_layer;
 use forkwood_trees::{BlockNumber, Code, Error, Header, Height, Result, TreeId};
 use parking_lot::Mutex;
@@ -24,8 +25,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 const OPEN_BLOCKS: usize = 64;
 /// A round of repairs ends after so many blocks that no peer has.
 const MAX_UNREPAIRED_BLOCKS: usize = 16;
-/// A span is sure to remember this many damaged blocks, and no more than a few times as many.
-const MUCH_DAMAGE: usize = 1024;
 
 pub(crate) struct Archived {
     pub archive: Arc<Archive>,
@@ -252,47 +251,64 @@ impl Inner {
         Ok(())
     }
 
-    /// One pass over the archive's checksums, which notes any damage. It fails only if it has left
-    /// something unread. `throttle` is told the bytes read, and its error ends the pass. It blocks.
-    pub(crate) fn scrub_archive(&self, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+    /// One pass over the archive's checksums, which notes any damage. It blocks.
+    pub(crate) fn scrub_archive(&self, throttle: Throttle) -> Result<()> {
+        self.for_each_span(throttle, |held, throttle| self.scrub_span(held, throttle).map(drop))
+    }
+
+    /// Calls `read` on the spans that are held now, each until it is replaced.
+    fn for_each_span(
+        &self,
+        throttle: Throttle,
+        read: impl Fn(&Held, Throttle) -> Result<()>,
+    ) -> Result<()> {
         let Some(Archived { archive, .. }) = &self.archived else { return Ok(()) };
         // A pass can take days, and a replaced span's files stay for as long as it is held.
         let origins = Vec::from_iter(archive.spans().iter().map(|span| span.origin()));
         let with_origin = |origin| archive.held().into_iter().find(|it| it.span.origin() == origin);
         for held in origins.into_iter().filter_map(with_origin) {
             let replaced = || Code::Unavailable.because("the span has been replaced");
-            let scrubbed = self.scrub_span(&held, &mut |bytes| match held.span.is_retired() {
+            let outcome = read(&held, &mut |bytes| match held.span.is_retired() {
                 true => Err(replaced()),
                 false => throttle(bytes),
             });
-            scrubbed.or_else(|error| if held.span.is_retired() { Ok(()) } else { Err(error) })?;
+            outcome.or_else(|error| if held.span.is_retired() { Ok(()) } else { Err(error) })?;
         }
         Ok(())
     }
 
-    fn scrub_span(&self, held: &Held, throttle: &mut dyn FnMut(u64) -> Result<()>) -> Result<()> {
+    /// Returns the last block that it has read. It fails only if it has left something unread.
+    fn scrub_span(&self, held: &Held, throttle: Throttle) -> Result<BlockNumber> {
         let span = &held.span;
-        let header = |block| self.look_up(|it| it.header(block)).read();
         if let Err(error) = span.scrub_start(&self.forest.genesis) {
             tracing::warn!(%error, "a file of the archive could not be written again");
             self.archived.iter().for_each(Archived::check_for_lost_files);
         }
-        let origin = header(span.origin())?.height.0;
-        let last = header(span.last())?.height.0;
-        // It starts anywhere, so that a server that restarts often still covers all.
-        let start = rand::random_range(origin..=last);
-        let mut damaged = 0;
-        for height in (start + 1..=last).chain(origin + 1..=start) {
-            let Some(block) = self.canonical_at(Height(height))? else { continue };
-            let read = held.scrub_block(block.number);
-            damaged += usize::from(read.is_err());
-            if let Some(archived) = self.archived.as_ref().filter(|_| damaged >= MUCH_DAMAGE) {
-                archived.reading.lock().note_much_damage(span.origin());
-            }
-            throttle(unless_damaged(read)?)?;
+        let last = self.scrub_blocks(held, span.origin(), throttle)?;
+        span.scrub_first(&*self.look_up(|it| it.header(span.first())).read()?, throttle)?;
+        if let Keys::Own(keys) = &held.keys {
+            unless_damaged(keys.scrub(throttle))?;
         }
-        span.scrub_first(&*header(span.first())?, throttle)?;
-        if let Keys::Own(keys) = &held.keys { unless_damaged(keys.scrub(throttle)) } else { Ok(()) }
+        Ok(last)
+    }
+
+    /// The part of that for the blocks `after` one.
+    fn scrub_blocks(
+        &self,
+        held: &Held,
+        after: BlockNumber,
+        throttle: Throttle,
+    ) -> Result<BlockNumber> {
+        let height_of = |block| self.look_up(|it| it.header(block)).read().map(|it| it.height.0);
+        let last = held.span.last();
+        let (low, high) = (height_of(after)?, height_of(last)?);
+        // It starts anywhere, so that a server that restarts often still covers all.
+        let start = rand::random_range(low..=high);
+        for height in (start + 1..=high).chain(low + 1..=start) {
+            let Some(block) = self.canonical_at(Height(height))? else { continue };
+            throttle(unless_damaged(held.scrub_block(block.number))?)?;
+        }
+        Ok(last)
     }
 
     pub(crate) fn canonical_at(&self, height: Height) -> Result<Option<Arc<Header>>> {

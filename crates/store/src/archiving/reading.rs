@@ -3,45 +3,22 @@
 
 use crate::{Inner, Store};
 use forkwood_sched::rest;
-use forkwood_state::archive::Archive;
-use forkwood_trees::{BlockNumber, Code, Error, Result};
-use std::collections::BTreeSet;
+use forkwood_state::archive::Held;
+use forkwood_state::scrub::Throttle;
+use forkwood_trees::{Code, Error, Result};
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Reading {
-    /// Whether a pass has been asked for, and has yet to end.
+    /// Whether a whole pass has been asked for, and has yet to end.
     is_due: bool,
     /// `None` before the first pass has ended. What a pass read first is as old at its end as the
     /// pass was long, so it does for as long again, and a command that is repeated finds it done.
     fresh_until: Option<Instant>,
     failure: Option<Error>,
-    /// The origins of the spans in which a pass has met more damage than they may remember. Such a
-    /// one only seems sound after its repairs, until another pass.
-    damaged: BTreeSet<BlockNumber>,
-    /// Those that the pass under way is to clear.
-    rereading: BTreeSet<BlockNumber>,
-}
-
-impl Reading {
-    /// Why the history cannot be counted on, whatever is known of its damage.
-    pub(crate) fn doubt(&self, archive: &Archive) -> Option<String> {
-        let why = self.failure.as_ref().map_or(String::new(), |it| format!(": {}", it.message));
-        self.is_unread(archive).then(|| format!("it has yet to read its history again{why}"))
-    }
-
-    fn is_unread(&self, archive: &Archive) -> bool {
-        let was_damaged = |it| self.damaged.contains(&it) || self.rereading.contains(&it);
-        self.fresh_until.is_none()
-            || archive.spans().iter().any(|span| was_damaged(span.origin()) && span.is_sound())
-    }
-
-    pub(super) fn note_much_damage(&mut self, origin: BlockNumber) {
-        self.damaged.insert(origin);
-    }
 }
 
 impl Store {
@@ -56,44 +33,76 @@ impl Store {
     /// Whether that has ended. It fails if there is no use in waiting.
     pub(crate) fn has_read_history(&self) -> Result<bool> {
         let Some(archived) = &self.inner.archived else { return Ok(true) };
-        let (hang, reading) = (self.inner.forest.options.disk.hang(), archived.reading.lock());
-        match hang.map(|why| Code::Unavailable.because(why)).or(reading.failure.clone()) {
+        let Reading { is_due, failure, .. } = archived.reading.lock().clone();
+        let hang = self.inner.forest.options.disk.hang();
+        match hang.map(|why| Code::Unavailable.because(why)).or(failure) {
             Some(error) => Err(error),
-            None => Ok(!reading.is_due && !reading.is_unread(&archived.archive)),
+            None => Ok(!is_due && self.inner.doubt_of_history().is_none()),
         }
     }
 }
 
 impl Inner {
-    /// Makes a pass if one is due. A member's first is, since it does not know what has happened to
-    /// its disk while it was stopped.
+    /// Why the history cannot be counted on, whatever is known of its damage.
+    pub(crate) fn doubt_of_history(&self) -> Option<String> {
+        let archived = self.archived.as_ref()?;
+        let oldest = self.chain.read().oldest().number;
+        // In this order, since a comparison leaves blocks to be read.
+        let awaits = archived.archive.growing().is_some_and(|it| it.awaits_comparison(oldest));
+        let Reading { fresh_until, failure, .. } = archived.reading.lock().clone();
+        let why = failure.map_or(String::new(), |it| format!(": {}", it.message));
+        (awaits || fresh_until.is_none() || self.has_unread_history())
+            .then(|| format!("it has yet to read its history again{why}"))
+    }
+
+    fn has_unread_history(&self) -> bool {
+        let tip = self.chain.read().tip().number;
+        let mut spans = self.archived.iter().flat_map(|it| it.archive.spans());
+        spans.any(|span| !span.is_read()) || self.orders.has_unread(tip)
+    }
+
+    /// Makes a whole pass if one is due, and after that reads what comes to count later. A member's
+    /// first is due, since it does not know what has happened to its disk while it was stopped.
     pub(crate) fn read_history(&self, open: &AtomicBool) {
         let Some(archived) = &self.archived else { return };
-        {
-            let reading = &mut *archived.reading.lock();
-            let is_unread = self.forest.options.announces && reading.is_unread(&archived.archive);
-            if !reading.is_due && !is_unread {
-                return;
-            }
-            reading.rereading.append(&mut reading.damaged);
+        let Reading { is_due, fresh_until, .. } = *archived.reading.lock();
+        let is_whole = is_due || fresh_until.is_none() && self.forest.options.announces;
+        if !is_whole && (fresh_until.is_none() || !self.has_unread_history()) {
+            return archived.reading.lock().failure = None;
         }
         let (began, mut bytes) = (Instant::now(), 0);
-        let go_on = &mut |read| {
+        let read = self.read_orders_and_spans(is_whole, &mut |read| {
             bytes += read;
             rest(Duration::ZERO, open)
+        });
+        let took = began.elapsed();
+        archived.reading.lock().failure = read.clone().err();
+        match read {
+            Err(_) => drop(rest(RETRY_PAUSE, open)),
+            Ok(()) if is_whole => {
+                tracing::info!(bytes, ?took, "read the whole history");
+                let fresh_until = Some(Instant::now() + took);
+                *archived.reading.lock() = Reading { fresh_until, ..Reading::default() };
+            }
+            Ok(()) => tracing::info!(bytes, ?took, "read more of the history"),
+        }
+    }
+
+    fn read_orders_and_spans(&self, is_whole: bool, go_on: Throttle) -> Result<()> {
+        let orders = match is_whole {
+            true => self.orders.scrub(&self.chain, go_on),
+            false => self.orders.scrub_unread(&self.chain, go_on),
         };
         // An order that cannot be read is noted, as damage is.
-        let orders = self.scrub_orders(go_on);
-        let orders = if self.orders.faulty().is_empty() { orders } else { go_on(0) };
-        if let Err(error) = orders.and_then(|()| self.scrub_archive(go_on)) {
-            archived.reading.lock().failure = Some(error);
-            return drop(rest(RETRY_PAUSE, open));
-        }
-        let took = began.elapsed();
-        tracing::info!(bytes, ?took, "read the whole history");
-        let reading = &mut *archived.reading.lock();
-        let (fresh_until, damaged) =
-            (Some(Instant::now() + took), std::mem::take(&mut reading.damaged));
-        *reading = Reading { fresh_until, damaged, ..Reading::default() };
+        if self.orders.faulty().is_empty() { orders.map(drop) } else { go_on(0) }?;
+        self.for_each_span(go_on, |held @ Held { span, .. }, go_on| {
+            let last = match span.resume_reading().filter(|_| !is_whole) {
+                None => self.scrub_span(held, go_on)?,
+                Some(_) if span.is_read() => return Ok(()),
+                Some(after) => self.scrub_blocks(held, after, go_on)?,
+            };
+            span.note_read(last);
+            Ok(())
+        })
     }
 }

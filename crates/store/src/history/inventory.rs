@@ -27,25 +27,36 @@ impl Store {
 
     /// Why nothing that it has can be counted on just now, whatever its inventory says.
     pub fn doubt(&self) -> Option<String> {
-        let archived = self.inner.archived.as_ref();
-        let unread = || archived.and_then(|it| it.reading.lock().doubt(&it.archive));
-        self.inner.forest.options.disk.hang().or_else(unread)
+        self.inner.forest.options.disk.hang().or_else(|| self.inner.doubt_of_history())
+    }
+
+    /// An inventory in which all that is sound has been read. It fails while there is a doubt.
+    pub async fn sure_inventory(&self) -> Result<Inventory> {
+        loop {
+            let shown = self.inventory().await?;
+            self.check_has_no_doubt()?;
+            // The reading may have ended only since, and have met damage.
+            if shown.sound.without(&self.inventory().await?.sound).is_empty() {
+                return Ok(shown);
+            }
+        }
+    }
+
+    fn check_has_no_doubt(&self) -> Result<()> {
+        self.doubt().map_or(Ok(()), |why| Err(Code::Unavailable.because(why)))
     }
 
     /// The old blocks and orders that will outlast any other server's going: those of a history that
     /// has been read, in which no damage is known, and only as far as they are synced.
     pub async fn lasting(&self) -> Result<Stock> {
-        let check = || self.doubt().map_or(Ok(()), |why| Err(Code::Unavailable.because(why)));
-        check()?;
+        self.check_has_no_doubt()?;
         // What any but an archive has from before the window goes at its next fold.
         if !self.is_archive() {
             return Ok(Stock::default());
         }
         let (inner, later) = (self.inner.clone(), BlockSet::after(self.tip().number));
         forkwood_sched::off_thread(move || inner.chain_log.sync()).await?;
-        let sound = self.inventory().await?.sound;
-        // A repair may have ended meanwhile.
-        check().map(|()| sound.without(&Stock::of(later)))
+        Ok(self.sure_inventory().await?.sound.without(&Stock::of(later)))
     }
 
     /// `stock` without the ranges that have no canonical block, and with each other one beginning

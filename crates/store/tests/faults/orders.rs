@@ -188,6 +188,26 @@ async fn damage_does_not_count_as_lasting_after_a_restart_until_it_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_turns_up_after_the_reading_lasts_only_once_it_is_read() {
+    let dir = tempdir().unwrap();
+    drop(with_ten_blocks(dir.path(), archive_options(dir.path())).await);
+    let path = |name| dir.path().join("archive/orders").join(name);
+    let mut damaged = std::fs::read(path("5")).unwrap();
+    damaged[20] ^= 1;
+    std::fs::remove_file(path("5")).unwrap();
+    let options = Options { announces: true, scrub_bytes_per_s: 0, ..archive_options(dir.path()) };
+    let store = Store::open(dir.path(), options).unwrap();
+    eventually("it has been read", async || store.doubt().is_none()).await;
+    std::fs::write(path("5"), damaged).unwrap();
+    eventually("the damage is met", async || {
+        let lasts = store.lasting().await.is_ok_and(|it| it.orders.contains(BlockNumber(5)));
+        assert!(!lasts, "an order lasts that nothing has read");
+        store.inventory().await.unwrap().damaged_orders.contains(BlockNumber(5))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_archive_misses_a_deleted_order_without_the_scrub() {
     let dir = tempdir().unwrap();
     let store = with_ten_blocks(dir.path(), archive_options(dir.path())).await;

@@ -168,7 +168,7 @@ pub async fn take_stock(
     blocking(move || {
         // The version comes first, so that no extent which it releases is listed under it.
         let (version, store) = (node.stamp.lock().version, node.store().ok());
-        let contents = Contents::of(&node, store.as_ref());
+        let contents = Contents::of(store.as_ref());
         (report(&node, version, store, &contents), status::figures(&node, &contents))
     })
     .await

@@ -1,5 +1,5 @@
-//! Carries out a holder's orders: releasing, folding and fetching, side by side. It also reads its
-//! extents once.
+//! Carries out a holder's orders: releasing, folding and fetching, side by side. It also reads the
+//! extents that it has found.
 
 use super::{fold_turns::FoldTurns, node::HolderNode};
 use crate::durable::watched;
@@ -8,7 +8,7 @@ use forkwood_store::{Condition, ExtentReport, Floor};
 use forkwood_trees::{ExtentId, Result, TreeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::{
@@ -52,8 +52,11 @@ async fn went_well(duty: &str, outcome: Result<()>) -> bool {
 /// Its first orders come with its twins, from which it repairs what it meets.
 async fn read(node: &HolderNode) {
     orders_where(node, |_| true).await;
-    while !went_well("a reading", async { node.store()?.read_extents().await }.await).await {}
-    node.has_read_extents.store(true, SeqCst);
+    loop {
+        if went_well("a reading", async { node.store()?.read_extents().await }.await).await {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
 }
 
 async fn release(node: &HolderNode) {

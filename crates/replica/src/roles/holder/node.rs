@@ -68,8 +68,6 @@ pub struct HolderNode {
     pub briefed: Mutex<Option<Instant>>,
     /// What it must have to be ready, as of then.
     pub dues: Mutex<Dues>,
-    /// Whether this run has checked all that it found on its disk.
-    pub has_read_extents: AtomicBool,
     /// Whether a voter has reached this very process, and the leader has not complained since.
     pub is_called: AtomicBool,
     pub drains: Mutex<Drains>,
@@ -105,7 +103,6 @@ impl HolderNode {
             seen: Mutex::default(),
             briefed: Mutex::default(),
             dues: Mutex::default(),
-            has_read_extents: AtomicBool::default(),
             is_called: AtomicBool::default(),
             last_status: Mutex::new(ServerStatus {
                 waiting_for: "it has yet to report its extents".into(),

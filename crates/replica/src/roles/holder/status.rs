@@ -3,10 +3,11 @@
 use super::{duties::have, node::HolderNode};
 use crate::durable::version;
 use crate::peer::{HEARTBEAT_PERIOD, HolderFigures};
+use forkwood_control::Have;
 use forkwood_proto::proto::ServerStatus;
 use forkwood_store::{Condition, ExtentReport, Holder, HolderStats};
 use prost::Message;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// It is no longer ready when the leader has taken none of this many heartbeats.
 const MISSED_BEATS: u32 = 5;
@@ -15,26 +16,23 @@ const MISSED_BEATS: u32 = 5;
 pub struct Contents {
     pub extents: Vec<ExtentReport>,
     pub stats: HolderStats,
-    pub is_unread: bool,
 }
 
 impl Contents {
     /// It lists every extent's files, and so blocks.
-    pub fn of(node: &HolderNode, store: Option<&Holder>) -> Self {
-        // This comes first, so that the extents show the damage that the reading has met.
-        let has_read = node.has_read_extents.load(SeqCst);
+    pub fn of(store: Option<&Holder>) -> Self {
         let (extents, stats) = store.map(|it| (it.extents(), it.stats())).unwrap_or_default();
-        Self { is_unread: !has_read && !extents.is_empty(), extents, stats }
+        Self { extents, stats }
     }
 }
 
 /// It blocks.
 pub fn status(node: &HolderNode) -> ServerStatus {
-    status_with(node, &Contents::of(node, node.store().ok().as_ref()))
+    status_with(node, &Contents::of(node.store().ok().as_ref()))
 }
 
 fn status_with(node: &HolderNode, contents: &Contents) -> ServerStatus {
-    let Contents { extents, stats, is_unread } = contents;
+    let Contents { extents, stats } = contents;
     let is_heard =
         node.briefed.lock().is_some_and(|at| at.elapsed() < MISSED_BEATS * HEARTBEAT_PERIOD);
     let obstacle =
@@ -52,6 +50,7 @@ fn status_with(node: &HolderNode, contents: &Contents) -> ServerStatus {
                 (!node.is_called.load(Relaxed)).then(uncalled)
             });
     let lack = node.dues.lock().lack(&extents.iter().map(|it| (it.extent, have(it))).collect());
+    let is_unread = extents.iter().any(|it| it.is_unread && matches!(have(it), Have::Whole { .. }));
     let lack = lack.or_else(|| is_unread.then(|| "it has yet to read its extents again".into()));
     let draining = node.drains.lock().is_draining;
     let serves = obstacle.is_none() && !draining;
