@@ -194,6 +194,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [failures-at-the-peak](failures-at-the-peak.md) | The fixed schedule of failures, and its rehearsal |
 | | [where-the-time-goes-3](where-the-time-goes-3.md) | The third run at the full peak |
 | | [where-the-time-goes-4](where-the-time-goes-4.md) | The fourth run at the full peak |
+| | [the-default-chains](the-default-chains.md) | What a new profile of the default found, and why stages still triple |
 | | [apart-and-wide](apart-and-wide.md) | Clients apart from their servers, and 20 billion leaves |
 | | [figures-of-the-first-large-run](figures-of-the-first-large-run.md) | What the layout of one-core holders gave |
 | | [beside-nomt](beside-nomt.md) | The embedded store against a peer, and transfers a second with BLAKE3 |

@@ -10,12 +10,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY_MS: mi_option_t = 15;
 
-/// Each slot needs the memory that the last one freed. By default that goes back to the kernel
-/// after a second, and is faulted in and zeroed again. Call this before any thread starts.
+/// Each slot needs the memory that the last one freed. But once in each period the allocator gives
+/// back all that is free, however lately it was used, and the next slot faults it in again. So a
+/// process that [releases](release_free_memory) when it must keeps its memory for a day, and any
+/// other for half a minute. Call this before any thread starts.
 #[allow(unsafe_code)]
-pub fn keep_memory_between_slots() {
+pub fn keep_memory_between_slots(watches_its_memory: bool) {
+    let period_ms = if watches_its_memory { 86_400_000 } else { 30_000 };
     // SAFETY: the call is unsafe only beside other threads that allocate, and there are none yet.
-    unsafe { mi_option_set_default(PURGE_DELAY_MS, 30_000) }
+    unsafe { mi_option_set_default(PURGE_DELAY_MS, period_ms) }
 }
 
 /// For a server that is near its limit: gives free memory back to the kernel, now and from now on.

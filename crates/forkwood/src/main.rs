@@ -33,7 +33,6 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    allocator::keep_memory_between_slots();
     match run(CommandLine::parse()) {
         Ok(()) => {
             logging::finish("");
@@ -48,6 +47,9 @@ fn main() -> ExitCode {
 
 fn run(line: CommandLine) -> anyhow::Result<()> {
     let is_server = matches!(line.command, commands::Command::Serve(_));
+    allocator::keep_memory_between_slots(
+        matches!(&line.command, commands::Command::Serve(serve) if !serve.only_holds()),
+    );
     line.logging.start(line.command.default_log_filter(), is_server)?;
     raise_file_limit();
     if let commands::Command::Serve(serve) = &line.command {

@@ -36,9 +36,13 @@ impl Args {
     /// Call it before the runtime starts its threads, which inherit this. A round waits for its
     /// slowest holder, and a small one answers on the core that also folds.
     pub fn put_reads_first(&self) {
-        if ServerConfig::load(&self.config).is_ok_and(|config| config.only_holds()) {
+        if self.only_holds() {
             forkwood_disk::take_short_turns();
         }
+    }
+
+    pub fn only_holds(&self) -> bool {
+        ServerConfig::load(&self.config).is_ok_and(|config| config.only_holds())
     }
 
     pub async fn run(self) -> Result<()> {
