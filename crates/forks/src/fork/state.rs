@@ -330,9 +330,9 @@ impl State {
     /// Not for a reader, which soon has the hashes of a published block, nor for a write that may be
     /// reverted.
     async fn hash_streamed(&mut self) {
-        if self.owner.publisher().is_some() && self.checkpoints.is_empty() && idle_cores() > 0 {
+        if self.owner.publisher().is_some() && self.checkpoints.is_empty() {
             for cursor in &mut self.view.cursors {
-                cursor.hash_streamed(&self.view.block).await;
+                cursor.hash_streamed(&self.view.block, idle_cores).await;
             }
         }
     }

@@ -131,6 +131,15 @@ impl<'a> Logs<'a> {
         self.0.iter().find_map(|(log, count)| log.leaf(index, *count))
     }
 
+    pub(super) fn change_count(&self) -> usize {
+        self.0.iter().map(|(log, count)| log.place(*count)).sum()
+    }
+
+    /// How many of these changes wrote the leaf.
+    pub(super) fn changes_to(&self, index: u64) -> usize {
+        self.0.iter().map(|(log, count)| log.places.count(index, log.place(*count) as u32)).sum()
+    }
+
     pub(super) fn low(&self, key: Field) -> Option<&Change> {
         let lows = self.0.iter().filter_map(|(log, count)| log.low(key, *count));
         lows.max_by_key(|add| add.leaf.key)

@@ -46,13 +46,24 @@ impl Places {
     /// The last of the first `seen` changes that wrote the leaf.
     #[inline]
     pub fn last(&self, index: u64, seen: u32) -> Option<u32> {
+        let rewrite = self.rewrites_of(index, seen).last();
+        rewrite.copied().or_else(|| self.add_of(index).filter(|&place| place < seen))
+    }
+
+    /// How many of the first `seen` changes wrote the leaf.
+    pub fn count(&self, index: u64, seen: u32) -> usize {
+        let is_added = self.add_of(index).is_some_and(|place| place < seen);
+        self.rewrites_of(index, seen).len() + usize::from(is_added)
+    }
+
+    #[inline]
+    fn rewrites_of(&self, index: u64, seen: u32) -> &[u32] {
         let rewrites = match self.rewrites.get(&index) {
             Some(list) if list & LIST != 0 => &self.lists[(list ^ LIST) as usize],
             Some(only) => std::slice::from_ref(only),
             None => &[],
         };
-        let rewrite = rewrites[..rewrites.partition_point(|&place| place < seen)].last();
-        rewrite.copied().or_else(|| self.add_of(index).filter(|&place| place < seen))
+        &rewrites[..rewrites.partition_point(|&place| place < seen)]
     }
 
     #[inline]

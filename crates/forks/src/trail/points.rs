@@ -10,7 +10,7 @@ use super::overlay::Overlay;
 use super::plan::{Source, Subtree};
 use super::rehash::rehash;
 use super::segment::Segment;
-use super::streamed::Batch;
+use super::streamed::Streamed;
 use super::versions::LastVersions;
 use super::{Cursor, TrailedBlock};
 use crate::block::Block;
@@ -94,8 +94,8 @@ pub(super) struct Hashes {
     kept: Vec<Arc<Hashed>>,
     /// Leaves that were hashed early for the next point at the front.
     pub early: EarlyLeaves,
-    /// More of those, each with the count at which its changes end.
-    pub batches: Vec<(u32, Batch)>,
+    /// More of those, from large writes.
+    pub streamed: Streamed,
 }
 
 impl Hashes {
