@@ -82,8 +82,10 @@ impl View {
         }
         if queries.len() > for_reads && self.block.forest.kept_paths.has_any() {
             // The trees' ends came with its lists.
-            let is_kept =
-                |it: &mut Query| matches!(it.wanted, Wanted::Record(_)) || base.is_at_hand(it);
+            let mut at_hand = base.are_at_hand(&queries[for_reads..]);
+            let is_kept = |it: &mut Query| {
+                at_hand.next() == Some(true) || matches!(it.wanted, Wanted::Record(_))
+            };
             queries.extract_if(for_reads.., is_kept).for_each(drop);
         }
         match (look_ahead, arrived) {

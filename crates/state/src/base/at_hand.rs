@@ -57,11 +57,9 @@ impl Base {
         asked: impl Iterator<Item = (TreeId, Search, &Field)> + Clone,
     ) -> Result<Vec<Candidates>> {
         if !self.searches_alone() {
-            let folded = self.folded();
-            let fetched = |(tree, search, key): (_, _, &Field)| {
-                self.fetched.candidates(&Query::key(tree, search, *key), folded)
-            };
-            return asked.map(fetched).collect::<Option<_>>().ok_or_else(not_here);
+            let queries = asked.map(|(tree, search, key)| Query::key(tree, search, *key));
+            let fetched = self.fetched.candidates(queries, self.folded());
+            return fetched.into_iter().collect::<Option<_>>().ok_or_else(not_here);
         }
         let mut snapshots = SmallVec::<[_; 4]>::new();
         for (tree, ..) in asked.clone() {

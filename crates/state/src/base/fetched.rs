@@ -16,13 +16,15 @@ use forkwood_sched as sched;
 use forkwood_trees::{BlockNumber, Field, LeafIndex, TreeId};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use std::collections::HashMap;
+use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
-use std::hash::{BuildHasher, Hash};
+use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::sync::Arc;
 use stripe::Stripe;
 
 const SHARDS: usize = 64;
+/// Keeps each hold of a lock to a few microseconds.
+const PLACES_PER_HOLD: usize = 32;
 /// What an entry takes besides its records.
 const ENTRY_BYTES: u64 = 96;
 
@@ -44,19 +46,37 @@ pub struct Found {
     pub records: Box<[u8]>,
 }
 
-/// A search: its tree, its kind, its key, whether its leaves came with their paths, and its client.
-type SearchId = (TreeId, Search, Field, bool, usize);
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct SearchId {
+    /// Of all but `with_path`. Clients choose the keys, so it is made with a secret.
+    hash: u64,
+    tree: TreeId,
+    search: Search,
+    key: Field,
+    /// Whether its leaves came with their paths.
+    with_path: bool,
+    client: usize,
+}
+
+impl Hash for SearchId {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.hash ^ u64::from(self.with_path));
+    }
+}
+
+/// A list with an entry for each query of a round, of which a small request has few.
+type Few<T> = SmallVec<[T; 8]>;
 
 pub(crate) struct Fetched {
     shards: Box<[Mutex<Shard>]>,
+    secret: RandomState,
 }
 
 #[derive(Default)]
 #[repr(align(128))]
 struct Shard {
     stripes: FxHashMap<(TreeId, u64), Stripe>,
-    /// Clients choose the keys, so these are hashed with a secret.
-    searches: HashMap<SearchId, FetchedSearch>,
+    searches: FxHashMap<SearchId, FetchedSearch>,
 }
 
 #[derive(Default)]
@@ -111,7 +131,7 @@ impl Answers {
 
 impl Default for Fetched {
     fn default() -> Self {
-        Self { shards: (0..SHARDS).map(|_| Mutex::default()).collect() }
+        Self { shards: (0..SHARDS).map(|_| Mutex::default()).collect(), secret: RandomState::new() }
     }
 }
 
@@ -119,9 +139,41 @@ fn stripe_of(layout: &Layout, group: u64) -> u64 {
     group >> (STRIPE_LEVEL - group_level(layout.kind))
 }
 
+fn shard_of(key: impl Hash) -> usize {
+    (FxBuildHasher.hash_one(key) >> 32) as usize % SHARDS
+}
+
 impl Fetched {
-    fn shard(&self, key: impl Hash) -> &Mutex<Shard> {
-        &self.shards[(FxBuildHasher.hash_one(key) >> 32) as usize % SHARDS]
+    /// Visits each place of a list under the lock of its shard, given those `shards`. Taking a lock
+    /// waits for all earlier reads, so only those under one hold miss the cache together.
+    fn by_shard(
+        &self,
+        shards: impl Iterator<Item = usize>,
+        mut visit: impl FnMut(&mut Shard, usize),
+    ) {
+        let mut order =
+            Few::from_iter(shards.zip(0..).map(|(shard, at)| (shard as u64) << 32 | at));
+        order.sort_unstable();
+        let shards = order.chunk_by(|a, b| a >> 32 == b >> 32);
+        for together in shards.flat_map(|places| places.chunks(PLACES_PER_HOLD)) {
+            let shard = &mut self.shards[(together[0] >> 32) as usize].lock();
+            together.iter().for_each(|&place| visit(shard, place as u32 as usize));
+        }
+    }
+
+    /// Those of the current client's `queries` that are searches, with their places.
+    fn searches_in(
+        &self,
+        queries: impl Iterator<Item = Query>,
+    ) -> impl Iterator<Item = (usize, SearchId)> {
+        let client = sched::current_client_id();
+        queries.enumerate().filter_map(move |(place, Query { tree, wanted, with_path })| {
+            let Wanted::Key(search, key) = wanted else { return None };
+            let mut hasher = self.secret.build_hasher();
+            hasher.write(key.as_bytes());
+            (client, tree, search).hash(&mut hasher);
+            Some((place, SearchId { hash: hasher.finish(), tree, search, key, with_path, client }))
+        })
     }
 
     /// Keeps the answers to `queries` for as long as `retained` lives.
@@ -133,28 +185,38 @@ impl Fetched {
         retained: &mut Retained,
     ) {
         retained.fetched.get_or_insert_with(|| self.clone());
-        retained.searches.reserve(queries.len());
-        retained.groups.reserve(answers.found.len());
-        let (folded, client) = (answers.folded, sched::current_client_id());
-        let searches = queries.iter().zip(answers.candidates()).zip(&answers.settled);
-        for ((query, candidates), _) in searches.filter(|(_, settled)| **settled) {
-            let Wanted::Key(search, key) = query.wanted else { continue };
-            let id = (query.tree, search, key, query.with_path, client);
-            let mut shard = self.shard(key).lock();
+        let mut candidates = answers.candidates();
+        let Answers { settled, mut found, folded } = answers;
+        let searches = self.searches_in(queries.iter().copied());
+        let searches = Few::from_iter(searches.filter(|(place, _)| settled[*place]));
+        self.by_shard(searches.iter().map(|(_, id)| shard_of(id.hash)), |shard, at| {
+            let (place, id) = searches[at];
             let kept = shard.searches.entry(id).or_default();
+            let candidates = std::mem::take(&mut candidates[place]);
             *kept = FetchedSearch { candidates, folded, handles: kept.handles + 1 };
-            retained.searches.push(id);
-        }
-        for Found { query, leaf, folded, records } in answers.found {
-            let layout = &layouts[queries[query].tree.at()];
-            let Record::Group(position) = queries[query].first_record(layout.kind, leaf) else {
-                continue;
+        });
+        retained.searches.extend(searches.iter().map(|(_, id)| id));
+
+        let groups = found.iter_mut().filter_map(|found| {
+            let query = &queries[found.query];
+            let layout = &layouts[query.tree.at()];
+            let Record::Group(position) = query.first_record(layout.kind, found.leaf) else {
+                return None;
             };
-            let stripe = (layout.tree, stripe_of(layout, position));
-            retained.add_group(stripe, position, records.len());
-            let mut shard = self.shard(stripe).lock();
-            shard.stripes.entry(stripe).or_default().add(position, folded, records);
-        }
+            Some(((layout.tree, stripe_of(layout, position)), position, found))
+        });
+        let mut groups = Few::from_iter(groups);
+        let shards = Few::from_iter(groups.iter().map(|(stripe, ..)| shard_of(stripe)));
+        retained.groups.reserve(groups.len());
+        self.by_shard(shards.into_iter(), |shard, at| {
+            let (stripe, position, Found { folded, records, .. }) = &mut groups[at];
+            retained.add_group(*stripe, *position, records.len());
+            shard.stripes.entry(*stripe).or_default().add(
+                *position,
+                *folded,
+                std::mem::take(records),
+            );
+        });
     }
 
     /// Keeps those of the groups that are here for as long as the result lives.
@@ -165,25 +227,35 @@ impl Fetched {
     ) -> Retained {
         let mut retained = Retained::default();
         retained.fetched = Some(self.clone());
-        for position in groups {
-            let stripe = (layout.tree, stripe_of(layout, position));
-            let mut shard = self.shard(stripe).lock();
+        let groups = Few::from_iter(groups.map(|at| ((layout.tree, stripe_of(layout, at)), at)));
+        self.by_shard(groups.iter().map(|(stripe, _)| shard_of(stripe)), |shard, at| {
+            let (stripe, position) = groups[at];
             if let Some(bytes) = shard.stripes.get_mut(&stripe).and_then(|it| it.retain(position)) {
                 retained.add_group(stripe, position, bytes);
             }
-        }
+        });
         retained
     }
 
-    /// An answer stays usable for as long as this server has every layer after its holders' fold.
-    pub fn candidates(&self, query: &Query, own_folded: BlockNumber) -> Option<Candidates> {
-        let Wanted::Key(search, key) = query.wanted else { return None };
-        let id = |with_path| (query.tree, search, key, with_path, sched::current_client_id());
-        let shard = self.shard(key).lock();
-        // A proof's search is fetched with its path, and then looked up by itself.
-        let with_path = || shard.searches.get(&id(true));
-        let found = shard.searches.get(&id(query.with_path)).or_else(with_path)?;
-        (found.folded >= own_folded).then(|| found.candidates.clone())
+    /// What the current client has fetched for each of the queries that is a search. An answer stays
+    /// usable for as long as this server has every layer after its holders' fold.
+    pub fn candidates(
+        &self,
+        queries: impl Iterator<Item = Query>,
+        own_folded: BlockNumber,
+    ) -> Vec<Option<Candidates>> {
+        let mut count = 0;
+        let searches = Few::from_iter(self.searches_in(queries.inspect(|_| count += 1)));
+        let mut all = vec![None; count];
+        self.by_shard(searches.iter().map(|(_, id)| shard_of(id.hash)), |shard, at| {
+            let (place, id) = &searches[at];
+            // A proof's search is fetched with its path, and then looked up by itself.
+            let with_path = || shard.searches.get(&SearchId { with_path: true, ..*id });
+            let found = shard.searches.get(id).or_else(with_path);
+            all[*place] =
+                found.filter(|it| it.folded >= own_folded).map(|it| it.candidates.clone());
+        });
+        all
     }
 
     /// Shows `read` the unchecked bytes of each wanted record below the top, with its tag, or `None`
@@ -201,7 +273,7 @@ impl Fetched {
         };
         let mut wants = wants.peekable();
         while let Some(id) = wants.peek().map(stripe_of) {
-            let (shard, kind) = (self.shard(id).lock(), layouts[id.0.at()].kind);
+            let (shard, kind) = (self.shards[shard_of(id)].lock(), layouts[id.0.at()].kind);
             let mut finder = shard.stripes.get(&id).map(|it| it.finder(kind, own_folded));
             while let Some((tag, _, record)) = wants.next_if(|want| stripe_of(want) == id) {
                 read(tag, finder.as_mut().and_then(|finder| finder.find(record)));
@@ -225,18 +297,18 @@ impl Retained {
 impl Drop for Retained {
     fn drop(&mut self) {
         let Some(fetched) = &self.fetched else { return };
-        for &id in &self.searches {
-            let mut shard = fetched.shard(id.2).lock();
-            let Entry::Occupied(mut search) = shard.searches.entry(id) else {
+        fetched.by_shard(self.searches.iter().map(|id| shard_of(id.hash)), |shard, at| {
+            let Entry::Occupied(mut search) = shard.searches.entry(self.searches[at]) else {
                 unreachable!("a search stays while a handle keeps it")
             };
             search.get_mut().handles -= 1;
             if search.get().handles == 0 {
                 search.remove();
             }
-        }
-        for &(tree, stripe, position) in &self.groups {
-            let mut shard = fetched.shard((tree, stripe)).lock();
+        });
+        let shards = self.groups.iter().map(|&(tree, stripe, _)| shard_of((tree, stripe)));
+        fetched.by_shard(shards, |shard, at| {
+            let (tree, stripe, position) = self.groups[at];
             let Entry::Occupied(mut entry) = shard.stripes.entry((tree, stripe)) else {
                 unreachable!("a stripe stays while it has a group")
             };
@@ -244,7 +316,7 @@ impl Drop for Retained {
             if entry.get().is_empty() {
                 entry.remove();
             }
-        }
+        });
     }
 }
 

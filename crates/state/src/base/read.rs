@@ -59,10 +59,9 @@ impl Base {
         if let Some(found) = self.search_own_index(tree, Search::Low, keys).await {
             return found;
         }
-        let folded = self.folded();
         let query = |key: &Field| Query { with_path, ..Query::key(tree, Search::Low, *key) };
-        let at_hand = |key| self.fetched.candidates(&query(key), folded).unwrap_or_default();
-        Ok(keys.iter().map(at_hand).collect())
+        let at_hand = self.fetched.candidates(keys.iter().map(query), self.folded());
+        Ok(at_hand.into_iter().map(Option::unwrap_or_default).collect())
     }
 
     /// For each value, a few indices that include its lowest folded one from `from` on.

@@ -31,9 +31,10 @@ impl Base {
         retained
     }
 
-    /// Whether the current client has fetched this search, and it is still kept and usable.
-    pub fn is_at_hand(&self, query: &Query) -> bool {
-        self.fetched.candidates(query, self.folded()).is_some()
+    /// Whether each is a search that the current client has fetched, and is still kept and usable.
+    pub fn are_at_hand(&self, queries: &[Query]) -> impl Iterator<Item = bool> + use<> {
+        let found = self.fetched.candidates(queries.iter().copied(), self.folded());
+        found.into_iter().map(|found| found.is_some())
     }
 
     /// [`Base::prefetch`] that files each reply as it comes, and shows `arrived` the queries whose
@@ -101,9 +102,7 @@ impl Base {
         queries: &[Query],
         retained: &mut Retained,
     ) -> Result<Vec<Candidates>> {
-        let folded = self.folded();
-        let mut all: Vec<_> =
-            queries.iter().map(|it| self.fetched.candidates(it, folded)).collect();
+        let mut all = self.fetched.candidates(queries.iter().copied(), self.folded());
         let open: Vec<usize> = (0..all.len()).filter(|&place| all[place].is_none()).collect();
         let asked: Vec<Query> = open.iter().map(|&place| queries[place]).collect();
         let take = |first: usize, queries: &[Query], answers: Answers| {

@@ -5,9 +5,11 @@
 
 use crate::base::layout::STRIPE_LEVEL;
 use crate::record::{NODE_BYTES, NodeAt, Record, group_bytes, group_level};
+use forkwood_disk::Prefetch;
 use forkwood_trees::{BlockNumber, TreeKind};
 use smallvec::SmallVec;
 
+const CACHE_LINE_BYTES: usize = 64;
 const _: () = assert!(STRIPE_LEVEL as u32 <= u16::BITS, "a position's low bits tell it apart");
 
 #[derive(Default)]
@@ -31,6 +33,13 @@ pub(super) struct Finder<'a> {
     kind: TreeKind,
     own_folded: BlockNumber,
     last: Option<&'a FetchedGroup>,
+}
+
+impl FetchedGroup {
+    /// Starts loading its records, since whoever reads one of a path mostly reads the next.
+    fn hint_from(&self, offset: usize) {
+        self.records[offset..].chunks(CACHE_LINE_BYTES).for_each(|it| Prefetch::hint(it.as_ptr()));
+    }
 }
 
 impl Stripe {
@@ -112,7 +121,7 @@ impl<'a> Finder<'a> {
         let group = self.last.filter(is_below).filter(has_bytes).or_else(|| {
             let (Ok(first) | Err(first)) = self.stripe.rank(at.position << levels);
             let from_first = order[first..].iter().map(|it| &groups[usize::from(it.1)]);
-            from_first.take_while(is_below).find(has_bytes)
+            from_first.take_while(is_below).find(has_bytes).inspect(|it| it.hint_from(offset))
         })?;
         self.last = Some(group);
         Some(&group.records[offset..][..bytes])
