@@ -151,6 +151,18 @@ test('a dry run in parts makes the same block, with no miss and hardly more keys
   }
 });
 
+test('parts grow step by step, though all keys have come', async () => {
+  await using view = await ExecutorView.open(direct);
+  const slots = Array.from({ length: 80_000 }, (_, n) => slot(n));
+  let given = 0;
+  for await (const part of view.dryRunInParts(slots, (scratch, key) => scratch.get(MAP, key))) {
+    assert.ok(part.length <= Math.max(5000, 2 * given), `a part of ${part.length} after ${given}`);
+    given += part.length;
+    await until(async () => view.fetches.keys === slots.length);
+  }
+  assert.equal(given, slots.length);
+});
+
 test('the parts are of the transactions as they were at the call', async () => {
   await using view = await ExecutorView.open(direct);
   const pool = [1, 2, 3];

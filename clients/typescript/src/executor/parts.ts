@@ -14,6 +14,11 @@ const MOST_PIECES = 16;
 const LEAST_KEYS = 1024;
 /** Enough to keep the holders busy. A part's later passes queue behind these. */
 const KEYS_IN_FLIGHT = 4096;
+/**
+ * The server has nothing to hash during a part's passes but the parts before it. So a part takes no
+ * further piece once it has this many times their keys, and at least `KEYS_IN_FLIGHT`.
+ */
+const GROWTH = 2;
 
 /** What the first pass has missed in the transactions up to `end`, since the piece before. */
 interface Piece {
@@ -30,6 +35,7 @@ class Pieces {
   readonly waiting: Piece[] = [];
   readonly #untaken: Piece[] = [];
   readonly #inFlight = new Set<Piece>();
+  #takenKeys = 0;
 
   add(keys: number, end: number, fetch: () => Promise<void>): void {
     const piece = { keys, end, fetch, done: new Deferred<void>() };
@@ -54,11 +60,15 @@ class Pieces {
     }
   }
 
-  /** Waits for the next piece, and gives the end of all that have come with it. */
+  /** Waits for the next piece, and gives the end of those that make a part with it. */
   async nextEnd(): Promise<number | undefined> {
     await this.#untaken[0]?.done.promise;
     let end: number | undefined;
-    while (this.#untaken[0]?.isDone) end = this.#untaken.shift()?.end;
+    const enough = this.#takenKeys + Math.max(KEYS_IN_FLIGHT, GROWTH * this.#takenKeys);
+    while (this.#untaken[0]?.isDone && this.#takenKeys < enough) {
+      this.#takenKeys += this.#untaken[0].keys;
+      end = this.#untaken.shift()?.end;
+    }
     return end;
   }
 }

@@ -20,6 +20,9 @@ const MOST_PIECES: usize = 16;
 const LEAST_KEYS: usize = 1024;
 /// Enough to keep the holders busy. A part's later passes queue behind these.
 const KEYS_IN_FLIGHT: usize = 4096;
+/// The server has nothing to hash during a part's passes but the parts before it. So a part takes no
+/// further piece once it has this many times their keys, and at least [`KEYS_IN_FLIGHT`].
+const GROWTH: usize = 2;
 
 /// The transactions of [`ExecutorView::dry_run_in_parts`]. Dropping it stops their fetching.
 pub struct Parts<'a, T, E> {
@@ -32,6 +35,8 @@ pub struct Parts<'a, T, E> {
     room: usize,
     /// For how many transactions the first pass's keys have come, once that has run.
     fetched: Option<watch::Receiver<usize>>,
+    /// Where each piece ends, and the keys of all up to there.
+    cuts: Vec<(usize, usize)>,
 }
 
 /// What the first pass has missed in the transactions up to `end`, since the piece before.
@@ -50,7 +55,8 @@ impl ExecutorView {
         execute: E,
     ) -> Parts<'a, T, E> {
         let room = self.0.base.block_keys();
-        Parts { view: self.clone(), transactions, execute, given: 0, room, fetched: None }
+        let (view, cuts) = (self.clone(), Vec::new());
+        Parts { view, transactions, execute, given: 0, room, fetched: None, cuts }
     }
 }
 
@@ -70,14 +76,22 @@ impl<'a, T, F: Future, E: Fn(ExecutorView, &'a T) -> F> Parts<'a, T, E> {
                 return Ok(Some(self.transactions));
             }
         }
+        let furthest = self.furthest_end();
         if let Some(fetched) = &mut self.fetched {
             // After a failure, the passes over all the rest meet it again.
-            end = fetched.wait_for(|end| *end > given).await.map_or(all, |end| *end);
+            end = fetched.wait_for(|end| *end > given).await.map_or(all, |end| furthest.min(*end));
         }
         let part = &self.transactions[given..end];
         self.view.passes(part, &self.execute, &mut self.room).await?;
         self.given = end;
         Ok(Some(part))
+    }
+
+    fn furthest_end(&self) -> usize {
+        let before = self.cuts.iter().rfind(|(end, _)| *end <= self.given).map_or(0, |cut| cut.1);
+        let enough = before + KEYS_IN_FLIGHT.max(GROWTH * before);
+        let cut = self.cuts.iter().find(|(_, keys)| *keys >= enough);
+        cut.map_or(self.transactions.len(), |(end, _)| *end)
     }
 
     async fn first_pass(&mut self) -> Result<watch::Receiver<usize>> {
@@ -87,7 +101,8 @@ impl<'a, T, F: Future, E: Fn(ExecutorView, &'a T) -> F> Parts<'a, T, E> {
         tokio::spawn(fetch_in_order(base.clone(), to_fetch, tell));
         // From afar, the round trips of more parts would cost more than they save.
         let shortest = if base.has_a_server_near() { all.div_ceil(MOST_PIECES) } else { all };
-        let mut cut_at = 0;
+        let (mut cut_at, mut missed) = (0, 0);
+        self.cuts.clear();
         for (transaction, end) in self.transactions.iter().zip(1..) {
             (self.execute)(scratch.view(), transaction).await;
             scratch.end_transaction();
@@ -95,8 +110,9 @@ impl<'a, T, F: Future, E: Fn(ExecutorView, &'a T) -> F> Parts<'a, T, E> {
                 && let Some(keys) = scratch.take_missed(if end == all { 0 } else { LEAST_KEYS })
             {
                 base.keep_for_block(keys.len());
+                (cut_at, missed) = (end, missed + keys.len());
+                self.cuts.push((cut_at, missed));
                 _ = pieces.send(Piece { keys, end });
-                cut_at = end;
                 // Lets it leave, though every read of the pass is answered at once.
                 tokio::task::yield_now().await;
             }

@@ -97,6 +97,27 @@ async fn the_first_part_comes_while_the_keys_of_the_others_cannot() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn parts_grow_step_by_step_though_all_keys_have_come() {
+    let cluster = Cluster::of(1).await;
+    let (block, piece) = (Vec::from_iter(0..80_000), 5000);
+    let read = |view: ExecutorView, &n: &u64| view.get(MAP, Field::from_noise(n));
+    // On a busy machine a client may take its server for distant, and then makes a single part.
+    until(async || {
+        let view = ExecutorView::open(&cluster.admin().await, None).await.unwrap();
+        let mut parts = view.dry_run_in_parts(&block, read);
+        let mut given = parts.next().await.unwrap().unwrap().len();
+        until(async || view.fetches().keys == block.len() as u64).await;
+        while let Some(part) = parts.next().await.unwrap() {
+            assert!(part.len() <= 2 * given, "a part of {} after {given}", part.len());
+            given += part.len();
+        }
+        assert_eq!(given, block.len());
+        view.fetches().round_trips == (block.len() / piece) as u64
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn past_the_limit_there_is_no_part_and_the_view_goes_on() {
     let cluster = Cluster::of(1).await;
     let view = ExecutorView::open(&cluster.admin().await, None).await.unwrap();
