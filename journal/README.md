@@ -149,6 +149,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [executor-view](executor-view.md) | How an executor's dependent reads take two round trips a block |
 | | [building-through-a-view](building-through-a-view.md) | How a builder fetches once, names its key list, and waits for a late block |
 | | [building-in-parts](building-in-parts.md) | A builder's timeline, dry runs in parts, and why 200 ms slots still miss |
+| | [hashing-on-idle-cores](hashing-on-idle-cores.md) | What a builder of transfers hashes, against what it must, and the builds of 20 s |
 | | [one-block-at-a-time](one-block-at-a-time.md) | How overload ends after a long stall |
 | | [large-and-deep-blocks-in-views](large-and-deep-blocks-in-views.md) | How a view's cache, key list and dry run are sized by need |
 | | [branches](branches.md) | How a builder tries many ways on from a half-built block for the traffic of one |
