@@ -55,6 +55,21 @@ So a restart was ready in about 0.15 s, and now takes a further 3 s a gigabyte, 
 
 Two requests between stores and one entry of the log are new, and a holder's briefing has changed. No stored bytes have.
 
+### A holder's reading
+
+A holder answers from 0.1 to 0.4 s after its start, and only its readiness waits. One that has just been seeded reads all, as at any start. It does not read what it has fetched, unless that fetch was interrupted.
+
+At first the reading did not give way. This is one holder with 2.5 GB on one core of a machine at a load of 60 to 100, while one client asks for 100 random keys at a time. The last column is the mean time of such a request during the reading, over that in the 3 s after it.
+
+| Reading | Page cache | Ready when idle, s | Ready under reads, s | Reads meanwhile |
+|---|---|---|---|---|
+| At full speed, optimised build | Warm | 3.5 | 2.5 to 4.9 | 1.27, 1.81, 2.00, 1.44, 1.88, 0.99 |
+| | Dropped | 7.1 | 8.3 | 1.40 |
+| An eighth of the time while it answers, debug build | Warm | 3.3 | 24 to 26 | 1.08, 0.88, 0.77 |
+| | Dropped | | 52 | 1.35 |
+
+The ratios are noisy, and the one cold pair shows no gain. No slot was timed. The eighth stands, since a round waits for its slowest holder. The scrub's own rate under load, 2 MB a second, was not tried: it would keep this holder unready for 20 minutes. The reading still takes all of a holder's data through the page cache, which was not measured with more data than memory. No test guards the pace.
+
 ## Before and after
 
 The first commit of this rule added 483 lines to the crates' sources and deleted 294. The fixes of [layers](bugs/voter-without-layers-is-ready.md), [restored holders](bugs/restored-removal-ends-before-copies.md), [promotions](bugs/refused-promotion-strands-archive.md), [full histories](bugs/full-archive-stops-serving.md) and what an attack then found added 299 and deleted 148. So the code has grown, mostly by checks that did not exist: the readings, timed writes, and an archive's drain.
