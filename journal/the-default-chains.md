@@ -29,7 +29,7 @@ That is one run of each, so about 0.1 s in every fifth slot. It is a gain for p9
 | No purging at all | The allocator then marks nothing as free, so a later release would find nothing |
 | Purge after a rest | The first slot after a rest is [the slow one](stolen-servers.md) already |
 
-It has no test, since it shows only as time, and only after 30 s.
+The period has no test, since it shows only as time, and only after 30 s. A tester found that [the release did not work](bugs/free-memory-is-never-released.md).
 
 ## Stages that double lost
 

@@ -26,12 +26,30 @@ pub fn keep_memory_between_slots(watches_its_memory: bool) {
 #[allow(unsafe_code)]
 pub fn release_free_memory() {
     static FROM_NOW_ON: Once = Once::new();
+    // This comes first, since with no delay the allocator never looks at what it has put off.
+    // SAFETY: any thread may collect at any time. The bindings mark every call as unsafe.
+    unsafe { mi_collect(true) }
     FROM_NOW_ON.call_once(|| {
         #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         // SAFETY: this stores one word, and other threads do right with either value of it.
         unsafe { mi_option_set(PURGE_DELAY_MS, 0) }
     });
-    // SAFETY: any thread may collect at any time. The bindings mark every call as unsafe.
-    unsafe { mi_collect(true) }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_release_gives_back_what_was_free_before_it() {
+    const MIB: usize = 256;
+    let resident_mib = || {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() >> 10
+    };
+    keep_memory_between_slots(true);
+    drop(std::hint::black_box(vec![vec![1_u8; 1 << 20]; MIB]));
+    let kept = resident_mib();
+    release_free_memory();
+    let left = resident_mib();
+    assert!(kept >= MIB && left + MIB * 3 / 4 < kept, "{kept} MiB, and then {left}");
 }
