@@ -6,6 +6,7 @@ use super::{Layer, Section, table::LayerTable};
 use crate::names::SET_ASIDE;
 use bytes::Bytes;
 use forkwood_disk::{Disk, File, Map, PAGE_BYTES};
+use forkwood_sched::sync_together;
 use forkwood_trees::{BlockNumber, Code, Header, Result, TreeId};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, mpsc};
@@ -80,6 +81,12 @@ impl Drop for StagedFile {
         };
         REMOVALS.send(Box::new(remove)).expect("the thread lasts as long as the process");
     }
+}
+
+/// A whole layer that is not durable until [`LayerFiles::keep`] has had it.
+pub struct Draft {
+    pub layer: Arc<Layer>,
+    file: File,
 }
 
 struct Mapped(Map);
@@ -173,6 +180,25 @@ impl LayerFiles {
     pub fn write_durably(&self, block: BlockNumber, pieces: &[Bytes]) -> Result<Arc<Layer>> {
         self.disk.write_atomic(&self.path(block), &pieces.concat())?;
         map(&self.disk.open(&self.path(block))?).map(Arc::new)
+    }
+
+    pub fn draft(&self, block: BlockNumber, pieces: &[Bytes]) -> Result<Draft> {
+        let path = self.path(block).with_extension("tmp");
+        let (layer, file) = self.write_at(&path, &[(0, pieces)])?;
+        Ok(Draft { layer: Arc::new(layer), file })
+    }
+
+    /// [`LayerFiles::write_durably`] for many layers, at the cost of one. A crash may leave any of
+    /// them. Those before the first error are kept, and then that is returned.
+    pub fn keep(&self, mut drafts: impl Iterator<Item = Result<Draft>>) -> Result<()> {
+        let mut made = Vec::new();
+        let outcome = drafts.try_for_each(|draft| draft.map(|draft| made.push(draft)));
+        sync_together(&made, |draft| draft.file.sync())?;
+        for Draft { layer, file } in &made {
+            self.disk.rename(file.path(), &self.path(layer.number))?;
+        }
+        self.disk.sync_dir(&self.dir)?;
+        outcome
     }
 
     /// Whether the file under the layer's name has what its mapping shows. That outlives the name.

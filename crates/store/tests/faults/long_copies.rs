@@ -5,7 +5,9 @@ use crate::state_copy::Donors;
 use forkwood_disk::Simulator;
 use forkwood_state::{directory::Paths, offline::OfflineStore};
 use forkwood_store::{Options, Store, finish_copy};
-use forkwood_trees::{BlockNumber, Code, Field, Item, TreeId};
+use forkwood_trees::{BlockNumber, Code, Field, Item, ServerId, TreeId};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -163,6 +165,33 @@ async fn a_donor_keeps_only_so_many_mappings_for_a_copy_that_stands_still() {
 
     race(&donors, 0, || false);
     donors.copy(dir.path(), &quick_options(dir.path()), 1).await.unwrap();
+    donors.check(dir.path()).await;
+    donors.net.dissolve().await;
+}
+
+/// One at a time, each would cost the copy more than its commit cost the cluster.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_copy_waits_for_its_disk_once_for_many_small_layers_and_orders() {
+    let (donors, dir, own) =
+        (Donors::new(34, 300, 60).await, tempdir().unwrap(), tempdir().unwrap());
+    let unfolded = Options { floor: Some(<_>::default()), ..quick_options(own.path()) };
+    let donor = donors.history.create(own.path(), &unfolded).unwrap();
+    while donors.history.step(&donor).await.unwrap() {}
+    donors.net.join(ServerId(4), &donor);
+    for kind in ["layers/incoming", "incoming/orders"] {
+        // A file gets its block's name once it is synced, so each new count shows one wait.
+        let (path, counts) = (dir.path().join(kind), Arc::new(Mutex::new(BTreeSet::new())));
+        let seen = counts.clone();
+        *donors.net.hook.lock() = Some(Arc::new(move |_, _| {
+            let files = std::fs::read_dir(&path).into_iter().flatten().flatten();
+            seen.lock().insert(files.filter(|file| file.path().extension().is_none()).count());
+            Box::pin(async { Ok(()) })
+        }));
+        donors.copy(dir.path(), &quick_options(dir.path()), 4).await.unwrap();
+        let counts = counts.lock().clone();
+        let (waits, files) = (counts.len() - 1, *counts.last().unwrap());
+        assert!(files > 16 && waits <= files.div_ceil(16), "{kind}: {waits} for {files} files");
+    }
     donors.check(dir.path()).await;
     donors.net.dissolve().await;
 }

@@ -7,8 +7,9 @@ use crate::peers::copy::{CopyRequest, LentFile, Listing, SessionId};
 use crate::peers::{Link, Request};
 use crate::repair::pull_layer;
 use bytes::Bytes;
+use forkwood_sched::sync_together;
 use forkwood_state::layer::Layer;
-use forkwood_state::layer::files::LayerFiles;
+use forkwood_state::layer::files::{Draft, LayerFiles};
 use forkwood_state::layer::set::LayerSet;
 use forkwood_state::orders::{Order, Orders};
 use forkwood_trees::{BlockNumber, Code, Result, ServerId};
@@ -19,6 +20,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
+/// The most layers that are synced together.
+pub(super) const BATCH_LAYERS: usize = 16;
+
+/// A block, and the bytes of its layer's body.
+type Lent = (BlockNumber, u64);
+
+/// Runs of layers that are synced together. In turn, each would cost the copy more than its commit
+/// cost the cluster. A large layer ends a run, so a crash loses little.
+pub(super) fn batches(listing: &[Lent]) -> impl Iterator<Item = &[Lent]> {
+    let is_large = |lent: &Lent| lent.1 > CHUNK_BYTES as u64;
+    listing.chunks(BATCH_LAYERS).flat_map(move |some| some.split_inclusive(is_large))
+}
 
 /// The copier's side of a session with a donor. Every call blocks.
 pub(super) struct Borrower<'a> {
@@ -96,41 +109,76 @@ impl Borrower<'_> {
         Ok(content)
     }
 
-    /// Adds a lent layer to `files` and `layer_set`, unless it is there already or its parent is
-    /// not. That is so only for a dropped block that nobody can read. One that only `files` has is
-    /// linked anew.
-    pub fn add_layer(
+    /// Adds one of the [`batches`] to `files` and `layer_set`.
+    pub fn add_layers(
         &self,
         files: &LayerFiles,
         layer_set: &mut LayerSet,
-        (block, bytes): (BlockNumber, u64),
+        batch: &[Lent],
     ) -> Result<()> {
+        let mut grown = layer_set.clone();
+        files.keep(batch.iter().filter_map(|&it| self.draft(files, &mut grown, it).transpose()))?;
+        *layer_set = grown;
+        Ok(())
+    }
+
+    /// Adds to `files` what it lacks of a batch that follows `after`, with links that skip the
+    /// earlier layers.
+    pub fn store_layers(
+        &self,
+        files: &LayerFiles,
+        mut after: BlockNumber,
+        batch: &[Lent],
+    ) -> Result<()> {
+        files.keep(batch.iter().filter_map(|&lent| {
+            let (folded, layers) = (std::mem::replace(&mut after, lent.0), <_>::default());
+            if files.open_unmatched(lent.0).is_some() {
+                return None;
+            }
+            self.draft(files, &mut LayerSet { folded, layers }, lent).transpose()
+        }))
+    }
+
+    /// Writes a lent layer and adds it to `layer_set`, unless it is there already or its parent is
+    /// not. That is so only for a dropped block that nobody can read. One that only `files` has is
+    /// linked anew.
+    fn draft(
+        &self,
+        files: &LayerFiles,
+        layer_set: &mut LayerSet,
+        (block, bytes): Lent,
+    ) -> Result<Option<Draft>> {
         if block <= layer_set.folded || layer_set.layers.contains_key(&block) {
-            return Ok(());
+            return Ok(None);
         }
         let fetch = || self.gather(block, bytes).map_or_else(|| self.read_layer(block, bytes), Ok);
         let here = files.open_unmatched(block).filter(|layer| layer.check_body().is_ok());
         let body = here.map_or_else(|| fetch().map(Arc::new), Ok)?;
-        if body.parent() == layer_set.folded || layer_set.layers.contains_key(&body.parent()) {
-            let layer = files.write_durably(block, &body.linked_into(layer_set)?)?;
-            layer_set.layers.insert(block, layer);
+        if body.parent() != layer_set.folded && !layer_set.layers.contains_key(&body.parent()) {
+            return Ok(None);
         }
-        Ok(())
+        let draft = files.draft(block, &body.linked_into(layer_set)?)?;
+        layer_set.layers.insert(block, draft.layer.clone());
+        Ok(Some(draft))
     }
 
-    /// Adds the order of a lent layer to `orders`, if the donor has it undamaged.
-    pub fn add_order(&self, orders: &Orders, block: BlockNumber) -> Result<()> {
-        if matches!(orders.read_unmatched(block), Ok(Some(_))) {
-            return Ok(());
-        }
+    /// Adds the orders of a batch to `orders`, but for those that the donor lacks or has damaged.
+    pub fn add_orders(&self, orders: &Orders, batch: &[Lent]) -> Result<()> {
+        let lacking = batch.iter().filter(|it| !matches!(orders.read_unmatched(it.0), Ok(Some(_))));
+        let fetched = lacking.filter_map(|it| self.read_order(it.0).transpose());
+        let fetched = fetched.collect::<Result<Vec<_>>>()?;
+        sync_together(&fetched, |(block, order)| orders.restore(*block, order))
+    }
+
+    fn read_order(&self, block: BlockNumber) -> Result<Option<(BlockNumber, Order)>> {
         let file = match self.ask(CopyRequest::Order { session: self.session, block }) {
             // Its inventory now says so to whoever completes the copy's orders.
             Err(damage) if damage.code == Code::Corrupt => None,
             file => file?,
         };
-        let Some(file) = file else { return Ok(()) };
+        let Some(file) = file else { return Ok(None) };
         let damage = || Code::Corrupt.because(format!("the order of block {block} came damaged"));
-        orders.restore(block, &Order::checked(file).ok_or_else(damage)?)
+        Ok(Some((block, Order::checked(file).ok_or_else(damage)?)))
     }
 
     pub fn end_session(&self) {

@@ -1,6 +1,7 @@
 //! Fetching a store's parts, and then its layers and its chain.
 
 use super::{CATCH_UP_PAUSE, MAX_OPEN_LAYERS, Progress, Purpose, StateCopy};
+use crate::copy::window::{BATCH_LAYERS, batches};
 use crate::copy::{CHUNK_BYTES, PartCopy, PartProgress, Workers};
 use crate::peers::copy::{CopyRequest, LentFile, Rest};
 use forkwood_state::base::manifest;
@@ -65,20 +66,19 @@ impl StateCopy<'_> {
             layer_set.replace(LayerSet { folded, layers: <_>::default() });
         }
         let orders = self.staging.orders();
-        for (count, &lent) in rest.layers.iter().enumerate() {
-            self.borrower.add_layer(&files, &mut layer_set.borrow_mut(), lent)?;
-            match self.borrower.add_order(&orders, lent.0) {
-                Err(error) if self.needs_orders => return Err(error),
-                _or_else_fetched_when_wanted => {}
+        for some in rest.layers.chunks(BATCH_LAYERS) {
+            for batch in batches(some) {
+                self.borrower.add_layers(&files, &mut layer_set.borrow_mut(), batch)?;
+                match self.borrower.add_orders(&orders, batch) {
+                    Err(error) if self.needs_orders => return Err(error),
+                    _or_else_fetched_when_wanted => {}
+                }
+                if is_passed()? {
+                    tracing::info!("the floor has passed this copy's layers; going on from there");
+                    return Ok(None);
+                }
             }
-            let is_due = count % 16 == 15;
-            if (is_due || lent.1 > CHUNK_BYTES as u64 || count + 1 == rest.layers.len())
-                && is_passed()?
-            {
-                tracing::info!("the floor has passed this copy's layers; going on from there");
-                return Ok(None);
-            }
-            if is_due {
+            if some.len() == BATCH_LAYERS {
                 keep_up()?;
             }
         }
@@ -102,14 +102,12 @@ impl StateCopy<'_> {
             let after = progress.layers_through;
             let gone = || Code::Unavailable.because(format!("the layer after {after} is gone"));
             let listing = self.borrower.folded_layers(after)?.ok_or_else(gone)?;
-            for &lent in listing.iter().take(LAYERS_PER_LISTING) {
-                if !progress.is_long(self.options) {
-                    self.borrower.add_layer(files, layer_set, lent)?;
-                } else if files.open_unmatched(lent.0).is_none() {
-                    let (folded, layers) = (progress.layers_through, <_>::default());
-                    self.borrower.add_layer(files, &mut LayerSet { folded, layers }, lent)?;
+            for batch in batches(&listing[..listing.len().min(LAYERS_PER_LISTING)]) {
+                match progress.is_long(self.options) {
+                    true => self.borrower.store_layers(files, progress.layers_through, batch)?,
+                    false => self.borrower.add_layers(files, layer_set, batch)?,
                 }
-                progress.layers_through = lent.0;
+                progress.layers_through = batch[batch.len() - 1].0;
             }
             self.save(progress)?;
             if progress.is_too_long() {
