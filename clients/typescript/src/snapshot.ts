@@ -57,19 +57,36 @@ export class NamedView extends View {
 
   /** @internal A list that was published, if the server has it. */
   async getKeys(tree: number, knownKeys: proto.KnownKeys): Promise<Field[] | undefined> {
-    const value = { tree, form: proto.Get_Form.SHARED_VALUES, knownKeys };
+    const form = proto.Get_Form.SHARED_VALUES;
+    const answer = await this.#getAlone('GetKeys', { tree, form, knownKeys });
+    if (answer?.$case !== 'values' || answer.value.keysUnknown) return undefined;
+    return valuesFromWire(answer.value, knownKeys.count).filter((key) => key !== undefined);
+  }
+
+  /** @internal The packed fingerprints of such a list, if the server has it. */
+  async fingerprints(
+    tree: number,
+    knownKeys: proto.KnownKeys,
+    salt: Buffer,
+  ): Promise<Buffer | undefined> {
+    const form = proto.Get_Form.FINGERPRINTS;
+    const answer = await this.#getAlone('Read', { tree, form, knownKeys, salt });
+    if (answer?.$case === 'values') return undefined;
+    if (answer?.$case === 'fingerprints') return answer.value.packed;
+    throw new Error('the server gives no fingerprints');
+  }
+
+  async #getAlone(method: 'Read' | 'GetKeys', value: Partial<proto.Get>) {
     const request = encode(proto.ReadRequest, {
       ...this.parent,
       ops: [{ op: { $case: 'get', value } }],
     });
-    let keys: Field[] | undefined;
+    let answer: proto.Answer['answer'];
     await this.route(async (link, maxLagMs) => {
-      const { answers } = await link.unary('GetKeys', [request], proto.ReadResponse, maxLagMs);
-      const answer = answers[0]?.answer;
-      if (answer?.$case !== 'values' || answer.value.keysUnknown) return;
-      keys = valuesFromWire(answer.value, knownKeys.count).filter((key) => key !== undefined);
+      const { answers } = await link.unary(method, [request], proto.ReadResponse, maxLagMs);
+      answer = answers[0]?.answer;
     });
-    return keys;
+    return answer;
   }
 
   /** @internal */

@@ -125,7 +125,15 @@ export abstract class View {
       digest: Buffer.from(await blake3(pack(keys, this.genesis.hash)), 'hex'),
       count: keys.length,
     };
-    const value = { tree: this.genesis.id(tree), form: proto.Get_Form.SHARED_VALUES, knownKeys };
+    return this.namedValues(this.genesis.id(tree), knownKeys);
+  }
+
+  /** @internal `knownValues` for a list of which only the digest is at hand. */
+  async namedValues(
+    tree: number,
+    knownKeys: proto.KnownKeys,
+  ): Promise<(Field | undefined)[] | undefined> {
+    const value = { tree, form: proto.Get_Form.SHARED_VALUES, knownKeys };
     const answer = await this.run({ $case: 'get', value }, 'values');
     return answer.keysUnknown ? undefined : valuesFromWire(answer, knownKeys.count);
   }

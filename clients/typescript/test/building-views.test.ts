@@ -103,6 +103,15 @@ test('a validator loads a list by name from whichever server has it, or else not
     return view.fetches.misses;
   };
   assert.equal(await missesWith(name), 0);
+  {
+    await using view = await ExecutorView.open(direct);
+    await view.loadNamed(name);
+    assert.deepEqual(view.fetches, { roundTrips: 1, keys: 70_000, misses: 0 });
+    assert.deepEqual([await view.get(MAP, slot(70_000)), view.fetches.misses], [undefined, 1]);
+    view.put(MAP, slot(0), field(4));
+    await view.seal();
+    assert.deepEqual(await view.get(MAP, slot(0)), field(4));
+  }
   const half = Buffer.from(name);
   half.writeUInt8(half.readUInt8(60) ^ 1, 60);
   assert.equal(await missesWith(half), 1);

@@ -59,7 +59,7 @@ impl Draw {
     fn op(&mut self) -> Op {
         let (tree, index) = (TreeId(self.0.random()), LeafIndex(self.number()));
         let batch = WitnessKind::Batch { subtree_height: self.below(3) as u8 };
-        match self.below(20) {
+        match self.below(21) {
             0 => Read::Roots.into(),
             1 => Read::Sizes.into(),
             2 => Read::Leaf { tree, index }.into(),
@@ -87,12 +87,16 @@ impl Draw {
                 Op::Match(vec![TreeDigest { tree, steps: self.number(), hash: self.0.random() }; 3])
             }
             18 => Read::Multiproof { tree, keys: self.many(Self::field) }.into(),
+            19 => {
+                let (keys, salt) = (KeysDigest::of(&self.many(Self::field)), Salt(self.0.random()));
+                Read::Fingerprints { tree, keys, salt: salt.into() }.into()
+            }
             _ => Op::Keep,
         }
     }
 
     fn answer(&mut self) -> Result<Answer> {
-        Ok(match self.below(17) {
+        Ok(match self.below(18) {
             0 => Answer::Roots(self.many(|d| TreeState { root: d.field(), size: d.number() })),
             1 => Answer::Sizes(self.many(Self::number)),
             2 => Answer::Leaf(Some(self.leaf())),
@@ -132,6 +136,7 @@ impl Draw {
                 leaves: self.many(|d| (LeafIndex(d.number()), d.leaf())),
                 siblings: self.many(Self::field),
             }),
+            16 => Answer::Fingerprints(self.many(|d| d.0.random()).into()),
             _ => return Err(Code::DuplicateKey.because("twice")),
         })
     }

@@ -164,7 +164,7 @@ impl IntoPython for Answer {
             Self::Get(entries) => entries.into_python(py, context),
             Self::Multiproof(proof) => proof.into_python(py, context),
             Self::Values(values) => values.to_vec().into_python(py, context),
-            Self::Written | Self::KeysUnknown => Ok(py.None()),
+            Self::Written | Self::Fingerprints(_) | Self::KeysUnknown => Ok(py.None()),
         }
     }
 }

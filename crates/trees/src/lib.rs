@@ -12,6 +12,7 @@ mod events;
 mod expected_roots;
 mod extent;
 mod field;
+mod fingerprint;
 mod genesis;
 mod genesis_form;
 mod get;
@@ -38,6 +39,7 @@ pub use events::{
 pub use expected_roots::{ExpectedRoot, ExpectedRoots};
 pub use extent::{ExtentId, ExtentLevel};
 pub use field::Field;
+pub use fingerprint::{Fingerprint, Salt};
 pub use forkwood_hash::Kernel as HashKernel;
 pub use genesis::{Genesis, MAX_TREE_SIZE, Seed, TreeKind, TreeSpec};
 pub use get::{Entry, KeysDigest, SharedKeys, Values};

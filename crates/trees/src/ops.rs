@@ -1,7 +1,7 @@
 //! The operations on a view, and their answers.
 
 use crate::{BlockNumber, Field, Item, Leaf, LeafIndex, TreeId, TreeState, Witness};
-use crate::{Entry, Multiproof, SharedKeys, Values};
+use crate::{Entry, Fingerprint, KeysDigest, Multiproof, Salt, SharedKeys, Values};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -81,6 +81,16 @@ pub enum Read {
         /// The keys, or in an append-only tree the values. The tree need not hold them.
         keys: Vec<Field>,
     },
+    /// The keys of a list that [`Read::SharedValues`] can name, in a third of their bytes. Answered
+    /// by [`Answer::Fingerprints`] or [`Answer::KeysUnknown`].
+    Fingerprints {
+        /// The indexed tree that the list is of.
+        tree: TreeId,
+        /// Names the list.
+        keys: KeysDigest,
+        /// The asker's own.
+        salt: Arc<Salt>,
+    },
 }
 
 impl Read {
@@ -94,6 +104,7 @@ impl Read {
             | Self::Multiproof { keys, .. } => keys,
             Self::SharedValues { keys: SharedKeys::Listed(keys), .. } => keys,
             Self::SharedValues { keys: SharedKeys::Named(_), .. }
+            | Self::Fingerprints { .. }
             | Self::Roots
             | Self::Sizes
             | Self::Leaf { .. }
@@ -251,6 +262,8 @@ pub enum Answer {
     KeysUnknown,
     /// The leaves and low leaves of all the keys.
     Multiproof(Multiproof),
+    /// One fingerprint a key, in the list's order.
+    Fingerprints(Arc<[Fingerprint]>),
 }
 
 /// Where a key is in an indexed tree, or the leaf whose link passes over it.

@@ -236,6 +236,7 @@ impl PartialState {
             | Read::Get { .. }
             | Read::Multiproof { .. }
             | Read::LeafBlock { .. }
+            | Read::Fingerprints { .. }
             | Read::SharedValues { .. } => {
                 return Err(needs_a_server());
             }

@@ -79,7 +79,10 @@ impl ScriptPipe {
             Op::Match(_) => bail!("a script cannot name its writes by their digests"),
             Op::Read(read) => match read {
                 Read::Roots => json!({"op": "roots"}),
-                Read::Sizes | Read::Values { .. } | Read::SharedValues { .. } => {
+                Read::Sizes
+                | Read::Values { .. }
+                | Read::SharedValues { .. }
+                | Read::Fingerprints { .. } => {
                     bail!("a script cannot ask for sizes or values alone")
                 }
                 Read::Get { tree, keys, paths } => {

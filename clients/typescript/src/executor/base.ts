@@ -58,7 +58,7 @@ export class Base {
     readonly cache: Cache,
     readonly fetches: Fetches = { roundTrips: 0, keys: 0, misses: 0 },
     /** Resolves once a server has compared the caller's header with its own. */
-    private readonly headerCheck?: Promise<unknown>,
+    readonly headerCheck?: Promise<unknown>,
     /** Set once branches share the cache. */
     private flights?: Flights,
   ) {}
@@ -178,12 +178,7 @@ export class Base {
       // After a refused seal, the fork would answer for the base before it.
       const state = await this.parent.view;
       this.cache.keepForBlock(keys.length);
-      // A fork answers for the base that it has by then, which a seal changes.
-      const ofBase = async <T>(ask: (from: View) => Promise<T>): Promise<T> => {
-        if (!source || this.cache.isReleased) return ask(state);
-        const answer = await ask(source);
-        return this.cache.isReleased ? ask(state) : answer;
-      };
+      const ofBase = <T>(ask: (from: View) => Promise<T>) => this.askOfBase(source, ask);
       let isListed = false;
       const read: Read = async (tree, fields) => {
         const known = await ofBase((from) => from.knownValues(tree, fields));
@@ -194,6 +189,15 @@ export class Base {
       };
       await this.#fetchBy(read, keys);
     } catch {}
+  }
+
+  /** Asks `source`, or else any server, for shared values. */
+  async askOfBase<T>(source: View | undefined, ask: (from: View) => Promise<T>): Promise<T> {
+    const state = await this.parent.view;
+    // A fork answers for the base that it has by then, which a seal changes.
+    if (!source || this.cache.isReleased) return ask(state);
+    const answer = await ask(source);
+    return this.cache.isReleased ? ask(state) : answer;
   }
 
   #name(tree: number): string {

@@ -2,6 +2,7 @@
 // It holds a fixed number of keys, and besides those all that are fetched ahead for the block.
 
 import { invalid } from '../input.js';
+import { Fingerprinted } from './fingerprinted.js';
 import { UNCERTAIN } from './overlay.js';
 import type { Key, Packed } from './packed.js';
 
@@ -29,6 +30,8 @@ export class Cache {
   #isReleased = false;
   /** In the order of their first reads. Dropped once no list could have them all. */
   #read: Set<Key> | undefined = new Set();
+  /** The lists that were loaded by name for this block. */
+  #named: Fingerprinted | undefined;
 
   constructor(
     private readonly generationKeys: number,
@@ -47,8 +50,15 @@ export class Cache {
     const young = this.values.young.get(key);
     if (young !== undefined) return young;
     const old = this.values.old.get(key);
-    if (old !== undefined) this.set(key, old);
+    if (old === undefined) return this.#named?.get(key);
+    this.set(key, old);
     return old;
+  }
+
+  /** Where lists of so many more keys go. If those would be too many, it forgets the others. */
+  namedFor(keys: number): Fingerprinted {
+    if (!this.#named || this.#named.size + keys > this.blockKeys) this.#named = new Fingerprinted();
+    return this.#named;
   }
 
   set(key: Key, value: Value): void {
@@ -77,6 +87,7 @@ export class Cache {
   share(): Cache {
     const shared = new Cache(this.generationKeys, this.values);
     shared.#read = this.#read && new Set(this.#read);
+    shared.#named = this.#named;
     return shared;
   }
 

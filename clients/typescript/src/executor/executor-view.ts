@@ -16,7 +16,7 @@ import { Base, type Fetches, KEYS_PER_READ, type KeyList } from './base.js';
 import { Cache, type Value } from './cache.js';
 import { DryRun, type Execute } from './dry-run.js';
 import { knownOfBase } from './known.js';
-import { findKeys, nameOf } from './named-keys.js';
+import { nameOf, Search } from './named-keys.js';
 import { Overlay, UNCERTAIN } from './overlay.js';
 import { fieldOf, type Key } from './packed.js';
 import { Parent } from './parent.js';
@@ -306,8 +306,11 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    */
   load(keys: KeyList): Promise<void> {
     if (this.client.usesDigests) this.#expectPublished();
-    const from = this.#writer.isDormant ? undefined : (this.#untilOpen ?? this.fork);
-    return this.#base.load(from, keys, this.client.mayBuild);
+    return this.#base.load(this.#sourceOfLists(), keys, this.client.mayBuild);
+  }
+
+  #sourceOfLists() {
+    return this.#writer.isDormant ? undefined : (this.#untilOpen ?? this.fork);
   }
 
   /** `publishKeys` that gives only the list's name, for `loadNamed` in any client. */
@@ -316,15 +319,19 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
   }
 
   /**
-   * `load` for a list that was published by name, which takes one more round trip. If no server has
-   * it within about a second, or longer for a large one, it loads nothing.
+   * `load` for a list that was published by name. If no server has it within about a second, or
+   * longer for a large one, it loads nothing.
+   *
+   * The view knows the list's keys by fingerprints with a secret salt of its own. Whoever chooses the
+   * keys, the chance that a read takes one for another is below 2^-63 for each 65,536 that are listed.
    */
   async loadNamed(name: Uint8Array): Promise<void> {
     if (!(name instanceof Uint8Array)) throw invalid("a key list's name is bytes");
-    const { parent, cache, fetches } = this.#base;
-    await parent.view.catch(() => {});
-    fetches.roundTrips += 1;
-    await this.load(await findKeys(this.client, this.fork, Buffer.from(name), cache.blockKeys));
+    const base = this.#base;
+    await base.parent.view.catch(() => {});
+    const search = new Search(this.client, this.fork, Buffer.from(name), base);
+    await search.loadFingerprinted(this.#sourceOfLists());
+    await this.load(await search.findRest());
   }
 
   #expectPublished(): void {

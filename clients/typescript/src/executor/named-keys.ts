@@ -1,7 +1,8 @@
 // A key list that a proposal carries only by name.
 //
 // A list is about a megabyte, which a proposer would have to get to every validator before any could
-// start. Their own servers have it by then, and are many.
+// start. Their own servers have it by then, and are many. Even from there the keys are three
+// quarters of what a validator is sent, so it asks only for their fingerprints.
 
 import { setTimeout as sleep } from 'node:timers/promises';
 import { blake3 } from 'hash-wasm';
@@ -9,7 +10,9 @@ import type { Client } from '../client.js';
 import { type Field, pack } from '../field.js';
 import type { Fork } from '../fork.js';
 import type { Genesis } from '../genesis.js';
-import { KEYS_PER_READ, type KeyList } from './base.js';
+import type { View } from '../view.js';
+import { type Base, KEYS_PER_READ, type KeyList } from './base.js';
+import { FINGERPRINT_BYTES } from './fingerprinted.js';
 
 /** A name has, for each part of the list, its tree, its count of keys and their hash. */
 const PART_BYTES = 1 + 4 + 32;
@@ -57,31 +60,75 @@ function partsOf(name: Buffer, mostKeys: number): Part[] {
   return parts;
 }
 
-/** The parts of the list that some server has for the base of `fork`. */
-export async function findKeys(
-  client: Client,
-  fork: Pick<Fork, 'proposal' | 'base'>,
-  name: Buffer,
-  mostKeys: number,
-): Promise<KeyList> {
-  const parts = partsOf(name, mostKeys);
-  const count = parts.reduce((sum, part) => sum + part.count, 0);
-  const [startedMs, onItsWayMs] = [
-    performance.now(),
-    ON_ITS_WAY_MS + ON_ITS_WAY_MS_PER_KEY * count,
-  ];
-  const tookMs = () => performance.now() - startedMs;
-  const { servers } = client;
-  for (let turn = Math.floor(Math.random() * servers.length); ; await sleep(PAUSE_MS)) {
-    const server = tookMs() < onItsWayMs ? undefined : servers[turn++ % servers.length]?.id;
-    const from = client.atParentOf(fork, { toValidators: true, server });
-    const ask = async (part: Part) => {
-      part.keys ??= (await from.getKeys(part.tree, part).catch(() => undefined)) ?? part.keys;
-    };
-    const asked = Promise.all(parts.map(ask));
-    await (server ? Promise.race([asked, sleep(onItsWayMs, 0, { ref: false })]) : asked);
-    if (parts.every((part) => part.keys) || tookMs() > PATIENCE * onItsWayMs) break;
+/** The search for one list, on the base of `fork`. */
+export class Search {
+  /** Those that have yet to be loaded. */
+  #parts: Part[];
+  readonly #keys: number;
+  readonly #onItsWayMs: number;
+  readonly #startedMs = performance.now();
+
+  constructor(
+    private readonly client: Client,
+    private readonly fork: Pick<Fork, 'proposal' | 'base'>,
+    name: Buffer,
+    private readonly base: Base,
+  ) {
+    this.#parts = partsOf(name, base.cache.blockKeys);
+    this.#keys = this.#parts.reduce((sum, part) => sum + part.count, 0);
+    this.#onItsWayMs = ON_ITS_WAY_MS + ON_ITS_WAY_MS_PER_KEY * this.#keys;
   }
-  const ofTree = (id: number) => parts.flatMap(({ tree, keys }) => (tree === id && keys) || []);
-  return Object.fromEntries(client.genesis.trees.map(({ name }, id) => [name, ofTree(id)]));
+
+  get #tookMs(): number {
+    return performance.now() - this.#startedMs;
+  }
+
+  /** Loads the parts that the validator's own server has. `source` is as for `Base.load`. */
+  async loadFingerprinted(source: View | undefined): Promise<void> {
+    const { base } = this;
+    const named = base.cache.namedFor(this.#keys);
+    const from = this.client.atParentOf(this.fork, { toValidators: true });
+    const isLoaded = async (part: Part) => {
+      // They are asked for apart, since the values may have to wait for the block.
+      const [fingerprints, values] = await Promise.all([
+        this.#onceItHasCome(() => from.fingerprints(part.tree, part, named.salt)),
+        this.#onceItHasCome(() => base.askOfBase(source, (it) => it.namedValues(part.tree, part))),
+        base.headerCheck,
+      ]);
+      if (!values || fingerprints?.length !== FINGERPRINT_BYTES * values.length) return false;
+      named.add(part.tree, fingerprints, values);
+      base.fetches.keys += values.length;
+      return true;
+    };
+    base.fetches.roundTrips += 1;
+    const loaded = await Promise.all(this.#parts.map((part) => isLoaded(part).catch(() => false)));
+    this.#parts = this.#parts.filter((_, place) => !loaded[place]);
+  }
+
+  async #onceItHasCome<T>(ask: () => Promise<T | undefined>): Promise<T | undefined> {
+    for (; ; await sleep(PAUSE_MS)) {
+      const answer = await ask();
+      if (answer || this.#tookMs >= this.#onItsWayMs) return answer;
+    }
+  }
+
+  /** The keys of the other parts, as far as some server has them. */
+  async findRest(): Promise<KeyList> {
+    const [{ client, fork }, parts, onItsWayMs] = [this, this.#parts, this.#onItsWayMs];
+    if (parts.length === 0) return {};
+    this.base.fetches.roundTrips += 1;
+    const { servers } = client;
+    for (let turn = Math.floor(Math.random() * servers.length); ; await sleep(PAUSE_MS)) {
+      const server = this.#tookMs < onItsWayMs ? undefined : servers[turn++ % servers.length]?.id;
+      const from = client.atParentOf(fork, { toValidators: true, server });
+      const ask = async (part: Part) => {
+        part.keys ??= (await from.getKeys(part.tree, part).catch(() => undefined)) ?? part.keys;
+      };
+      const asked = Promise.all(parts.map(ask));
+      await (server ? Promise.race([asked, sleep(onItsWayMs, 0, { ref: false })]) : asked);
+      if (parts.every((part) => part.keys) || this.#tookMs > PATIENCE * onItsWayMs) break;
+    }
+    const ofTree = (id: number) => parts.flatMap(({ tree, keys }) => (tree === id && keys) || []);
+    return Object.fromEntries(client.genesis.trees.map(({ name }, id) => [name, ofTree(id)]));
+  }
 }

@@ -263,6 +263,16 @@ impl BaseReader {
         self.state.lock().cache.keep_for_block(more_keys);
     }
 
+    /// Runs `change` on the cache, unless a seal has replaced `parent`.
+    pub fn with_cache_of<T>(
+        &self,
+        parent: &Arc<ParentCell>,
+        change: impl FnOnce(&mut Cache) -> T,
+    ) -> Option<T> {
+        let mut state = self.state.lock();
+        Arc::ptr_eq(&state.parent, parent).then(|| change(&mut state.cache))
+    }
+
     pub fn keys_read(&self) -> Result<Vec<TreeKeys>> {
         let state = self.state.lock();
         let refused = state.seals.iter().rev().take_while(|(seal, _)| seal.get() == Some(None));
@@ -442,10 +452,7 @@ impl BaseReader {
         answer: Answer,
     ) -> Result<Values> {
         let values = values_in(answer, keys)?;
-        let mut state = self.state.lock();
-        if Arc::ptr_eq(&state.parent, parent) {
-            state.cache.add(tree, keys, &values);
-        }
+        self.with_cache_of(parent, |cache| cache.add(tree, keys, &values));
         Ok(values)
     }
 }

@@ -4,10 +4,11 @@
 //! Branches share the values. Each has its own notes, so its key list tells nothing of the others.
 
 use super::MAX_BLOCK_KEYS;
+use super::fingerprinted::{Fingerprinted, Part};
 use super::generation::{Generation, Trail};
 use super::index::Key;
 use super::keys_read::KeysRead;
-use forkwood_trees::{Field, TreeId, Values};
+use forkwood_trees::{Field, Salt, TreeId, Values};
 use parking_lot::RwLock;
 use std::sync::Arc;
 
@@ -16,6 +17,8 @@ pub(super) struct Cache {
     values: Holder,
     /// By the parity of a generation's serial.
     trails: [Trail; 2],
+    /// The lists that were loaded by name for this block.
+    named: Option<Fingerprinted>,
     pub keys_read: KeysRead,
 }
 
@@ -46,6 +49,7 @@ impl Cache {
             generation_keys,
             values: Holder::Own(Generations::default()),
             trails: <_>::default(),
+            named: None,
             keys_read: KeysRead::new(block_keys(generation_keys)),
         }
     }
@@ -60,6 +64,7 @@ impl Cache {
         Self {
             values: Holder::Shared(shared),
             trails: self.trails.clone(),
+            named: self.named.clone(),
             keys_read: self.keys_read.share(),
             ..*self
         }
@@ -75,6 +80,9 @@ impl Cache {
 
     /// The outer `None` is a miss.
     pub fn peek(&mut self, key: &Key) -> Option<Option<Field>> {
+        if let Some(value) = self.named.as_mut().and_then(|named| named.peek(key)) {
+            return Some(value);
+        }
         let mut peek = |it: &Generation| it.peek(key, &mut self.trails[it.serial % 2]);
         self.values.read(|values| peek(&values.young).or_else(|| peek(&values.old)))
     }
@@ -82,7 +90,24 @@ impl Cache {
     /// [`Cache::peek`] that counts as a read if it hits.
     #[inline]
     pub fn read(&mut self, key: &Key) -> Option<Option<Field>> {
-        self.read_young(key).or_else(|| self.make_young(key))
+        let named = self.named.as_mut().and_then(|named| named.read(key, &mut self.keys_read));
+        named.or_else(|| self.read_young(key)).or_else(|| self.make_young(key))
+    }
+
+    /// The salt for lists of `keys` more keys. If those would be too many, it forgets the others.
+    pub fn salt_for(&mut self, keys: usize, trees: usize) -> Arc<Salt> {
+        if self.named.take_if(|it| it.len() + keys > block_keys(self.generation_keys)).is_some() {
+            self.keys_read.expect_repeats();
+        }
+        self.keys_read.reserve(keys);
+        self.named.get_or_insert_with(|| Fingerprinted::new(trees)).salt().clone()
+    }
+
+    /// Does nothing if that salt has been replaced, as it is for each block.
+    pub fn add_named(&mut self, salt: &Arc<Salt>, part: Part) {
+        if let Some(named) = self.named.as_mut().filter(|it| Arc::ptr_eq(it.salt(), salt)) {
+            named.add(part);
+        }
     }
 
     /// A key that is here already must come with the same value, unless [`Cache::make_own`] came
@@ -132,7 +157,7 @@ impl Cache {
         values.turn_over_at(self.generation_keys);
         values.young.stop_following();
         values.old.stop_following();
-        self.trails = <_>::default();
+        (self.trails, self.named) = <_>::default();
         self.keys_read = KeysRead::new(block_keys(self.generation_keys));
     }
 

@@ -4,7 +4,7 @@
 //! or a value into a table. Its tables take 9 bytes a key, and stay in a core's own cache.
 
 use foldhash::fast::RandomState;
-use forkwood_trees::{Field, TreeId};
+use forkwood_trees::{Field, Fingerprint, TreeId};
 use hashbrown::{HashTable, hash_table::Entry};
 use std::hash::{BuildHasher, Hasher};
 use std::sync::LazyLock;
@@ -53,6 +53,12 @@ impl Key {
 }
 
 impl KeyHash {
+    /// A fingerprint is a random hash already.
+    #[inline]
+    pub fn of(&[a, b, c, d, ..]: &Fingerprint) -> Self {
+        Self(u32::from_ne_bytes([a, b, c, d]))
+    }
+
     /// The table takes its bucket from the lowest bits and its tag from the highest.
     #[inline]
     fn widened(self) -> u64 {

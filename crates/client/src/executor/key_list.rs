@@ -9,7 +9,9 @@ use super::parent::ParentCell;
 use super::writer::Writer;
 use super::{ExecutorView, Mode};
 use crate::{requests::cut_into_requests, servers::Purpose, turns::Turn, wire};
-use forkwood_trees::{Field, KeysDigest, Op, Parent, Read, Result, SharedKeys, TreeId, TreeKind};
+use forkwood_trees::{
+    Answer, Field, KeysDigest, Op, Parent, Read, Result, SharedKeys, TreeId, TreeKind,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -77,12 +79,16 @@ impl ExecutorView {
             self.expect_published(writer);
             let lists = self.0.base.cut_into_reads(keys);
             self.0.base.load(writer, lists.clone()).await;
-            // A block writes most of the keys that it reads.
-            for (tree, _) in &lists {
-                let keys = lists.iter().filter(|it| it.0 == *tree).map(|it| it.1.len()).sum();
-                self.0.local.lock().overlay.reserve(*tree, keys);
-            }
+            self.reserve_writes(lists.iter().map(|(tree, keys)| (*tree, keys.len())));
             writer.note_wait();
+        }
+    }
+
+    /// A block writes most of the keys that it reads, which are so many for each part of its list.
+    pub(super) fn reserve_writes(&self, parts: impl Iterator<Item = (TreeId, usize)> + Clone) {
+        for (tree, _) in parts.clone() {
+            let keys = parts.clone().filter(|it| it.0 == tree).map(|it| it.1).sum();
+            self.0.local.lock().overlay.reserve(tree, keys);
         }
     }
 
@@ -163,13 +169,9 @@ impl BaseReader {
         if lists.is_empty() {
             return lists;
         }
-        let reads = reads_of(&lists, form);
         self.count_round_trip(0);
-        let answers = match writer.is_open() {
-            true => writer.ask(reads.map(Op::Read).collect(), (0..lists.len()).collect()).await,
-            false => self.client().read_for(Purpose::Fork, at, reads.collect()).await,
-        };
-        let mut answers = self.unless_header_is_false(answers).await.into_iter();
+        let reads = reads_of(&lists, form).collect();
+        let mut answers = self.ask_shared(writer, at, reads).await.into_iter();
         lists.retain(|(tree, keys)| {
             let answer = answers.next().expect("each read has a result");
             let is_loaded =
@@ -180,6 +182,24 @@ impl BaseReader {
             !is_loaded
         });
         lists
+    }
+
+    /// Runs reads of [`Read::SharedValues`].
+    pub(super) async fn ask_shared(
+        &self,
+        writer: &Writer,
+        at: Parent,
+        reads: Vec<Read>,
+    ) -> Vec<Result<Answer>> {
+        if reads.is_empty() {
+            return Vec::new();
+        }
+        let places = (0..reads.len()).collect();
+        let answers = match writer.is_open() {
+            true => writer.ask(reads.into_iter().map(Op::Read).collect(), places).await,
+            false => self.client().read_for(Purpose::Fork, at, reads).await,
+        };
+        self.unless_header_is_false(answers).await
     }
 }
 

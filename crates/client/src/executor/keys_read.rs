@@ -38,8 +38,13 @@ impl KeysRead {
     }
 
     pub fn note(&mut self, key: &Key) {
-        self.may_repeat = true;
+        self.expect_repeats();
         self.push(key);
+    }
+
+    /// For when the cache has forgotten which keys it has told.
+    pub fn expect_repeats(&mut self) {
+        self.may_repeat = true;
     }
 
     /// Notes a key that has not been read from that generation before.
@@ -47,6 +52,11 @@ impl KeysRead {
     pub fn note_new_in(&mut self, generation: usize, key: &Key) {
         self.may_repeat |= *self.first_generation.get_or_insert(generation) != generation;
         self.push(key);
+    }
+
+    /// Makes room for this many more notes.
+    pub fn reserve(&mut self, keys: usize) {
+        self.own.reserve(keys.min(self.room));
     }
 
     /// A copy that costs no time for each key.

@@ -8,6 +8,7 @@ mod base;
 mod branch;
 mod cache;
 mod dry_run;
+mod fingerprinted;
 mod flights;
 mod generation;
 mod index;

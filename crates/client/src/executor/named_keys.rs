@@ -1,14 +1,20 @@
 //! A key list that a proposal carries only by name.
 //!
 //! A list is about a megabyte, which a proposer would have to get to every validator before any
-//! could start. Their own servers have it by then, and are many.
+//! could start. Their own servers have it by then, and are many. Even from there the keys are
+//! three quarters of what a validator is sent, so it asks only for their fingerprints.
 
+use super::base::BaseReader;
+use super::fingerprinted::Part;
 use super::key_list::MAX_SHORT_READS;
 use super::lists::{KEYS_PER_READ, TreeKeys};
+use super::parent::ParentCell;
+use super::writer::Writer;
 use super::{ExecutorView, KeyList};
 use crate::servers::{Purpose, rank};
 use crate::{Client, wire};
-use forkwood_trees::{Answer, KeysDigest, Parent, Read, Result, SharedKeys, TreeId};
+use forkwood_trees::{Answer, KeysDigest, Parent, Read, Result, SharedKeys, TreeId, TreeKind};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,20 +39,132 @@ impl ExecutorView {
         Ok(self.try_publish_keys()?.0.iter().flat_map(part).collect())
     }
 
-    /// [`load`](Self::load) for a list that was published by name, which takes one more round trip.
-    /// If no server has it within about a second, or longer for a large one, it loads nothing.
+    /// [`load`](Self::load) for a list that was published by name. If no server has it within about
+    /// a second, or longer for a large one, it loads nothing.
+    ///
+    /// The view knows the list's keys by [fingerprints](forkwood_trees::Salt) with a secret salt of
+    /// its own. Whoever chooses the keys, the chance that a read takes one for another is below
+    /// 2^-63 for each 65,536 that are listed.
     pub async fn load_named(&self, name: &[u8]) {
-        let base = &self.0.base;
-        let mut keys = KeyList::default();
-        if self.writer().is_ok()
-            && let Ok(at) = base.parent().wait().await
-            && let parts @ [_, ..] = &parts_of(name, base.block_keys())[..]
+        let (base, mut keys) = (&self.0.base, KeyList::default());
+        let (parent, mut parts) = (base.parent(), parts_of(name, base.block_keys()));
+        parts.retain(|(tree, _)| base.kind(*tree).is_ok_and(TreeKind::is_indexed));
+        if let Ok(writer) = self.writer()
+            && let Ok(at) = parent.wait().await
         {
-            base.count_round_trip(0);
-            keys = base.client().find_keys(at, parts).await;
+            let search = Search::new(at, &parts);
+            let rest = base.load_fingerprinted(writer, &parent, &search, &parts).await;
+            let loaded = parts.iter().filter(|part| !rest.contains(part));
+            self.reserve_writes(loaded.map(|(tree, digest)| (*tree, digest.count as usize)));
+            if !rest.is_empty() {
+                base.count_round_trip(0);
+                keys = base.client().find_keys(&search, &rest).await;
+            }
         }
         self.load(&keys).await;
     }
+}
+
+/// Where a list is looked for, and since when.
+struct Search {
+    at: Parent,
+    keys: usize,
+    started: Instant,
+}
+
+impl Search {
+    fn new(at: Parent, parts: &[(TreeId, KeysDigest)]) -> Self {
+        let keys = parts.iter().map(|(_, digest)| digest.count as usize).sum();
+        Self { at, keys, started: Instant::now() }
+    }
+
+    fn on_its_way(&self) -> Duration {
+        ON_ITS_WAY + ON_ITS_WAY_PER_KEY * self.keys as u32
+    }
+}
+
+impl BaseReader {
+    /// Loads `parts` from the fork's own server, and gives back those that it cannot. Their keys
+    /// must then be found elsewhere, and be sent to it.
+    async fn load_fingerprinted(
+        &self,
+        writer: &Writer,
+        parent: &Arc<ParentCell>,
+        search: &Search,
+        parts: &[(TreeId, KeysDigest)],
+    ) -> Vec<(TreeId, KeysDigest)> {
+        let trees = self.genesis().trees.len();
+        let Some(salt) = self.with_cache_of(parent, |it| it.salt_for(search.keys, trees)) else {
+            return Vec::new();
+        };
+        let ask = |&(tree, keys): &(TreeId, KeysDigest)| Asked {
+            part: (tree, keys),
+            reads: [
+                Read::Fingerprints { tree, keys, salt: salt.clone() },
+                named_values(&(tree, keys)),
+            ],
+            answers: [Ok(Answer::KeysUnknown), Ok(Answer::KeysUnknown)],
+        };
+        let mut parts = Vec::from_iter(parts.iter().map(ask));
+        self.count_round_trip(0);
+        loop {
+            let beside = Purpose::Beside(self.fork_server.load(Relaxed));
+            let purpose = if writer.is_open() { beside } else { Purpose::Fork };
+            let [fingerprints, values] = [0, 1].map(|half| {
+                let lacking = parts.iter().filter(|it| it.lacks(half));
+                Vec::from_iter(lacking.map(|it| it.reads[half].clone()))
+            });
+            // They are asked for apart, since the values may have to wait for the block.
+            let answers = futures::join!(
+                async {
+                    match fingerprints.is_empty() {
+                        true => Vec::new(),
+                        false => self.client().read_for(purpose, search.at, fingerprints).await,
+                    }
+                },
+                self.ask_shared(writer, search.at, values)
+            );
+            for (half, answers) in [(0, answers.0), (1, answers.1)] {
+                let lacking = parts.iter_mut().filter(|it| it.lacks(half));
+                lacking.zip(answers).for_each(|(it, answer)| it.answers[half] = answer);
+            }
+            let is_coming =
+                |it: &Asked| it.answers.iter().all(Result::is_ok) && (it.lacks(0) || it.lacks(1));
+            if !parts.iter().any(is_coming) || search.started.elapsed() >= search.on_its_way() {
+                break;
+            }
+            sleep(PAUSE).await;
+        }
+        let add = |Asked { part: (tree, digest), answers, .. }| match answers {
+            [Ok(Answer::Fingerprints(fingerprints)), Ok(Answer::Values(values))]
+                if [fingerprints.len(), values.len()] == [digest.count as usize; 2] =>
+            {
+                self.count_loaded(values.len());
+                let part = Part { tree, fingerprints, values };
+                self.with_cache_of(parent, |cache| cache.add_named(&salt, part));
+                None
+            }
+            _ => Some((tree, digest)),
+        };
+        parts.into_iter().filter_map(add).collect()
+    }
+}
+
+/// One part of a list. Its halves are the fingerprints and the values.
+struct Asked {
+    part: (TreeId, KeysDigest),
+    reads: [Read; 2],
+    answers: [Result<Answer>; 2],
+}
+
+impl Asked {
+    fn lacks(&self, half: usize) -> bool {
+        matches!(self.answers[half], Ok(Answer::KeysUnknown))
+    }
+}
+
+fn named_values(&(tree, digest): &(TreeId, KeysDigest)) -> Read {
+    Read::SharedValues { tree, keys: SharedKeys::Named(digest) }
 }
 
 /// Leaves out what no builder could have named.
@@ -62,9 +180,8 @@ fn parts_of(name: &[u8], mut room: usize) -> Vec<(TreeId, KeysDigest)> {
 
 impl Client {
     /// The parts that some server has.
-    async fn find_keys(&self, at: Parent, parts: &[(TreeId, KeysDigest)]) -> KeyList {
-        let count: u32 = parts.iter().map(|(_, digest)| digest.count).sum();
-        let (started, on_its_way) = (Instant::now(), ON_ITS_WAY + ON_ITS_WAY_PER_KEY * count);
+    async fn find_keys(&self, search: &Search, parts: &[(TreeId, KeysDigest)]) -> KeyList {
+        let (&Search { at, started, .. }, on_its_way) = (search, search.on_its_way());
         let mut found: Vec<Option<TreeKeys>> = vec![None; parts.len()];
         let mut links = self.links();
         rank(&mut links, Purpose::Fork);
@@ -91,11 +208,7 @@ impl Client {
         found: &mut [Option<TreeKeys>],
     ) {
         let lacking = Vec::from_iter(parts.iter().zip(found).filter(|(_, found)| found.is_none()));
-        let read = |&(&(tree, digest), _): &(&_, _)| Read::SharedValues {
-            tree,
-            keys: SharedKeys::Named(digest),
-        };
-        let reads = lacking.iter().map(read).collect();
+        let reads = lacking.iter().map(|(part, _)| named_values(part)).collect();
         let answers = self.read_by(wire::GET_KEYS_PATH, Purpose::Fork, at, reads).await;
         for (((tree, _), found), answer) in lacking.into_iter().zip(answers) {
             if let Ok(Answer::Values(keys)) = answer {

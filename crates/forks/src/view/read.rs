@@ -34,7 +34,7 @@ fn is_open(answer: &Result<Answer>) -> bool {
 }
 
 fn is_list(read: &Read) -> bool {
-    matches!(read, Read::Values { .. } | Read::SharedValues { .. })
+    matches!(read, Read::Values { .. } | Read::SharedValues { .. } | Read::Fingerprints { .. })
 }
 
 impl View {
@@ -125,6 +125,7 @@ impl View {
             Read::LeafBlock { tree, indices } => self.check_indices(*tree, indices),
             Read::LowLeaf { tree, .. }
             | Read::Values { tree, .. }
+            | Read::Fingerprints { tree, .. }
             | Read::SharedValues { tree, .. } => self.indexed_spec(*tree).map(drop),
             Read::Find { tree, .. } | Read::Get { tree, .. } | Read::Multiproof { tree, .. } => {
                 self.spec(*tree).map(drop)
@@ -225,6 +226,9 @@ impl View {
                 self.own_values(tree, keys).await.map(Answer::Values)
             }
             Read::SharedValues { tree, ref keys } => self.shared_values(tree, keys).await,
+            Read::Fingerprints { tree, keys, ref salt } => {
+                Ok(self.fingerprints(tree, keys, salt).await)
+            }
             _ => unreachable!("no other read is a list"),
         }
     }

@@ -108,7 +108,7 @@ impl Reply {
             Answer::Multiproof(Multiproof { size, leaves, siblings }) => {
                 Self::Multiproof { size, leaves: PlacedLeafJson::all(leaves, kind()), siblings }
             }
-            Answer::Values(_) | Answer::KeysUnknown => Self::Refused {
+            Answer::Values(_) | Answer::Fingerprints(_) | Answer::KeysUnknown => Self::Refused {
                 error: Code::Unavailable,
                 message: "the server gave the wrong kind of answer".into(),
             },

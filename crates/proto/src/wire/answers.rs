@@ -64,6 +64,10 @@ pub(super) fn decode_answer(message: &[u8]) -> Result<Result<Answer>> {
                 siblings: siblings.fields()?,
             })
         }
+        21 => match parse::<1>(value.bytes()?)?[0].bytes()?.as_chunks() {
+            (fingerprints, []) => Answer::Fingerprints(fingerprints.into()),
+            _ => return Err(malformed("a fingerprint takes 10 bytes")),
+        },
         _ => return Err(malformed("unknown answer")),
     }))
 }
@@ -107,6 +111,7 @@ pub(super) fn answer_bytes(answer: &Result<Answer>) -> usize {
         Ok(Answer::Get(all)) => all.first().map_or(0, |e| 136 + 32 * e.path.len()) * all.len(),
         Ok(Answer::Multiproof(proof)) => 136 * proof.leaves.len() + 32 * proof.siblings.len(),
         Ok(Answer::Values(values)) => values.len() + 32 * values.iter().flatten().count(),
+        Ok(Answer::Fingerprints(all)) => all.as_flattened().len(),
         Ok(Answer::Written | Answer::Depth(_) | Answer::LowLeaf(_)) => 0,
         _ => 112,
     }
@@ -159,6 +164,7 @@ pub(super) fn encode_answer(w: &mut Writer, answer: &Result<Answer>) {
             }
             w.fields(3, proof.siblings.iter());
         }),
+        Answer::Fingerprints(all) => w.nested(21, |w| w.bytes(1, all.as_flattened())),
         Answer::KeysUnknown => w.nested(14, |w| w.uint(3, 1)),
     }
 }

@@ -2,7 +2,7 @@
 
 use super::ops::small;
 use super::protobuf::{Writer, malformed, parse, parse_exactly};
-use forkwood_trees::{Answer, Field, KeysDigest, Read, Result, SharedKeys, TreeId, Values};
+use forkwood_trees::{Answer, Field, KeysDigest, Read, Result, Salt, SharedKeys, TreeId, Values};
 
 // The values of `Get.Form`.
 const LEAVES: u64 = 0;
@@ -10,14 +10,18 @@ const PATHS: u64 = 1;
 const VALUES: u64 = 2;
 const SHARED_VALUES: u64 = 3;
 const MULTIPROOF: u64 = 4;
+const FINGERPRINTS: u64 = 5;
 
 pub(super) fn decode_get(message: &[u8]) -> Result<Read> {
-    let [tree, keys, form, known] = parse_exactly(message)?;
+    let [tree, keys, form, known, salt] = parse_exactly(message)?;
     let tree = TreeId(small(tree, "tree")?);
     let keys = keys.fields()?;
     let form = form.uint()?;
+    if salt.is_present() != (form == FINGERPRINTS) || salt.is_present() && !known.is_present() {
+        return Err(malformed("FINGERPRINTS needs `known_keys`, and only it has a `salt`"));
+    }
     if known.is_present() {
-        if form != SHARED_VALUES || !keys.is_empty() {
+        if !matches!(form, SHARED_VALUES | FINGERPRINTS) || !keys.is_empty() {
             return Err(malformed("`known_keys` replaces `keys`, and only in SHARED_VALUES"));
         }
         let [hash, count] = parse_exactly(known.bytes()?)?;
@@ -25,6 +29,13 @@ pub(super) fn decode_get(message: &[u8]) -> Result<Read> {
             hash: hash.bytes()?.try_into().map_err(|_| malformed("a digest takes 32 bytes"))?,
             count: count.uint()?.try_into().map_err(|_| malformed("too many keys"))?,
         };
+        if form == FINGERPRINTS {
+            return Ok(Read::Fingerprints {
+                tree,
+                keys: digest,
+                salt: decode_salt(salt.bytes()?)?.into(),
+            });
+        }
         return Ok(Read::SharedValues { tree, keys: SharedKeys::Named(digest) });
     }
     Ok(match form {
@@ -34,6 +45,14 @@ pub(super) fn decode_get(message: &[u8]) -> Result<Read> {
         SHARED_VALUES => Read::SharedValues { tree, keys: SharedKeys::Listed(keys.into()) },
         _ => return Err(malformed("unknown form of `get`")),
     })
+}
+
+fn decode_salt(bytes: &[u8]) -> Result<Salt> {
+    let factors = match bytes.as_chunks() {
+        (factors, []) => <[_; 8]>::try_from(factors).ok(),
+        _ => None,
+    };
+    Ok(Salt(factors.ok_or_else(|| malformed("a salt takes 128 bytes"))?.map(u128::from_be_bytes)))
 }
 
 pub(super) fn encode_get(w: &mut Writer, keys: &[Field], paths: bool) {
@@ -51,14 +70,21 @@ pub(super) fn encode_get_multiproof(w: &mut Writer, keys: &[Field]) {
 pub(super) fn encode_get_shared(w: &mut Writer, keys: &SharedKeys) {
     match keys {
         SharedKeys::Listed(keys) => encode_keys(w, keys, SHARED_VALUES),
-        SharedKeys::Named(KeysDigest { hash, count }) => {
-            w.uint(3, SHARED_VALUES);
-            w.nested(4, |w| {
-                w.bytes(1, hash);
-                w.uint(2, (*count).into());
-            });
-        }
+        SharedKeys::Named(digest) => encode_known(w, digest, SHARED_VALUES),
     }
+}
+
+pub(super) fn encode_get_fingerprints(w: &mut Writer, keys: &KeysDigest, salt: &Salt) {
+    encode_known(w, keys, FINGERPRINTS);
+    w.bytes(5, salt.0.map(u128::to_be_bytes).as_flattened());
+}
+
+fn encode_known(w: &mut Writer, KeysDigest { hash, count }: &KeysDigest, form: u64) {
+    w.uint(3, form);
+    w.nested(4, |w| {
+        w.bytes(1, hash);
+        w.uint(2, (*count).into());
+    });
 }
 
 fn encode_keys(w: &mut Writer, keys: &[Field], form: u64) {

@@ -76,6 +76,7 @@ pub const MAX_LOOKUPS: usize = 1 << 21;
 /// The look-ups that a key of `get` counts as, by the size of its answer.
 const LOOKUPS_PER_LEAF: usize = 17;
 const LOOKUPS_PER_VALUE: usize = 5;
+const LOOKUPS_PER_FINGERPRINT: usize = 2;
 
 /// How much one stream may send ahead of its reader, at first and at least. See [`Window`].
 pub const STREAM_WINDOW_BYTES: u32 = 256 << 10;
@@ -130,6 +131,10 @@ impl Weight {
             Op::Read(Read::SharedValues { keys, .. }) => {
                 let listed = if let SharedKeys::Listed(keys) = keys { keys.len() } else { 0 };
                 Self { lookups: LOOKUPS_PER_VALUE * keys.count(), ..with(32 * listed) }
+            }
+            Op::Read(Read::Fingerprints { keys, salt, .. }) => {
+                let lookups = LOOKUPS_PER_FINGERPRINT * keys.count as usize;
+                Self { lookups, ..with(size_of_val(&**salt)) }
             }
             _ => one,
         }

@@ -1,7 +1,8 @@
 //! The encoding of `Op`.
 
 use super::get::{
-    decode_get, encode_get, encode_get_multiproof, encode_get_shared, encode_get_values,
+    decode_get, encode_get, encode_get_fingerprints, encode_get_multiproof, encode_get_shared,
+    encode_get_values,
 };
 use super::protobuf::{Value, Writer, each, list, malformed, numbers, one_of, parse_exactly};
 use crate::proto;
@@ -230,5 +231,8 @@ fn encode_read(w: &mut Writer, read: &Read) {
         Read::Values { tree, keys } => on(w, 15, tree, |w| encode_get_values(w, keys)),
         Read::Multiproof { tree, keys } => on(w, 15, tree, |w| encode_get_multiproof(w, keys)),
         Read::SharedValues { tree, keys } => on(w, 15, tree, |w| encode_get_shared(w, keys)),
+        Read::Fingerprints { tree, keys, salt } => {
+            on(w, 15, tree, |w| encode_get_fingerprints(w, keys, salt));
+        }
     }
 }

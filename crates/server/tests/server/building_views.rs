@@ -163,6 +163,43 @@ async fn a_validator_loads_a_list_by_name_from_whichever_server_has_it_or_else_n
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_named_list_takes_a_third_of_its_bytes_and_answers_for_its_own_keys_and_block_only() {
+    let cluster = Cluster::of(1).await;
+    let (client, slots) = (cluster.admin().await, Vec::from_iter(0..5000));
+    commit_raised(&client, &[7, 4000, 6000]).await;
+    let builder = ExecutorView::open(&client, None).await.unwrap();
+    let read = async |view: &ExecutorView, n: u64| view.get(MAP, slot(n)).await.unwrap();
+    builder.dry_run(&slots, raise).await.unwrap();
+    for n in 0..5000 {
+        read(&builder, n).await;
+    }
+    let (keys, name) = (builder.keys_read(), builder.publish_named_keys().unwrap());
+    let digest = SharedKeys::Named(KeysDigest::of(&keys.0[0].1));
+    let listed = [Read::SharedValues { tree: MAP, keys: digest }];
+    let has_it = async || client.read(builder.base().number, listed.to_vec()).await;
+    until(async || matches!(has_it().await[0], Ok(Answer::Values(_)))).await;
+
+    let view = ExecutorView::open(&client, None).await.unwrap();
+    let before = cluster.proxy(1).downloaded_bytes();
+    view.load_named(&name).await;
+    let bytes = cluster.proxy(1).downloaded_bytes() - before;
+    assert!((10 * 5000..16 * 5000).contains(&bytes), "{bytes} bytes");
+    assert_eq!(view.fetches().round_trips, 1);
+    let branch = view.branch().unwrap();
+    for n in (0..5000).chain([7, 8]) {
+        assert_eq!(read(&view, n).await, [7, 4000].contains(&n).then_some(1.into()));
+    }
+    assert_eq!((view.keys_read(), view.fetches().misses), (keys, 0));
+    assert_eq!((read(&branch, 4000).await, branch.fetches().misses), (Some(1.into()), 0));
+    assert_eq!((read(&view, 6000).await, view.fetches().misses), (Some(1.into()), 1));
+    assert_eq!(view.get(TreeId::NULLIFIERS, slot(7)).await, Ok(None));
+
+    raise(view.clone(), &7).await.unwrap();
+    view.seal().await.unwrap();
+    assert_eq!((read(&view, 7).await, read(&branch, 7).await), (Some(2.into()), Some(1.into())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_list_that_is_named_before_the_last_seal_is_answered_reaches_the_servers() {
     let cluster = Cluster::of(1).await;
     let client = cluster.admin().await;

@@ -14,6 +14,7 @@ use tokio::{
 struct State {
     accepted: u64,
     uploaded_bytes: u64,
+    downloaded_bytes: u64,
     is_closed: bool,
     is_paused: bool,
     /// These count connections in the order of their coming.
@@ -65,6 +66,12 @@ impl Proxy {
     #[allow(dead_code, reason = "`call_rules` does not use it")]
     pub fn uploaded_bytes(&self) -> u64 {
         self.state.borrow().uploaded_bytes
+    }
+
+    /// What clients have been sent.
+    #[allow(dead_code, reason = "`call_rules` does not use it")]
+    pub fn downloaded_bytes(&self) -> u64 {
+        self.state.borrow().downloaded_bytes
     }
 
     /// Breaks the open connections. New ones work.
@@ -153,10 +160,17 @@ async fn relay(client: TcpStream, server: String, state: Arc<watch::Sender<State
         }
         number < requests_held_below.max(tripwire_below)
     };
+    let is_reply_held = |bytes: usize| {
+        state.send_if_modified(|state| {
+            state.downloaded_bytes += bytes as u64;
+            false
+        });
+        number < state.borrow().replies_held_below
+    };
     tokio::select! {
         _ = changes.wait_for(|state| number < state.cut_below) => {}
         _ = copy(from_client, to_server, &state, is_request_held, || state.borrow().uplink_bytes_per_s) => {}
-        _ = copy(from_server, to_client, &state, |_| number < state.borrow().replies_held_below, || None) => {}
+        _ = copy(from_server, to_client, &state, is_reply_held, || None) => {}
     }
 }
 

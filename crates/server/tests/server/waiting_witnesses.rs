@@ -26,6 +26,7 @@ async fn server_with_block(count: u64) -> (Cluster, Client) {
 
 fn listed(keys: &[Field]) -> proto::Get {
     proto::Get {
+        salt: <_>::default(),
         tree: TreeId::NULLIFIERS.0.into(),
         keys: keys.iter().flat_map(|key| key.to_bytes()).collect(),
         form: proto::get::Form::SharedValues.into(),

@@ -121,6 +121,7 @@ async fn a_reader_that_takes_none_of_its_witnesses_keeps_nobody_from_theirs() {
     let ask = |n: u64| {
         let (tree, keys) = (TreeId::NULLIFIERS.0.into(), Field::from(n).to_bytes().into());
         let list = proto::Get {
+            salt: <_>::default(),
             tree,
             keys,
             form: proto::get::Form::SharedValues.into(),

@@ -387,7 +387,9 @@ impl State {
                 let value = |key| tree.listed.get(key).map(|_| tree.leaves[tree.low(*key)].value);
                 Answer::Values(keys.iter().map(value).collect())
             }
-            Read::SharedValues { .. } => unreachable!("the model does not keep a fork's base"),
+            Read::SharedValues { .. } | Read::Fingerprints { .. } => {
+                unreachable!("the model does not keep a fork's base")
+            }
             Read::LeafBlock { tree, indices } => {
                 let blocks = &self.tree(*tree, indices)?.blocks;
                 Answer::LeafBlock(

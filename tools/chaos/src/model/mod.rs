@@ -56,7 +56,9 @@ impl View {
                 Answer::Values(entries.map(|e| e.present.then_some(e.leaf.value)).collect())
             }
             // The model of a fork does not keep its base, so the load must not send this.
-            Read::SharedValues { .. } => return Err(Code::InvalidArgument),
+            Read::SharedValues { .. } | Read::Fingerprints { .. } => {
+                return Err(Code::InvalidArgument);
+            }
             Read::LeafBlock { tree: id, indices } => {
                 Answer::LeafBlock(indices.iter().map(|&index| added_by(*id, index)).collect())
             }

@@ -5,7 +5,7 @@ use crate::forest::coming_leaves::{Awaited, fingerprint};
 use crate::forest::shared_batches::BatchId;
 use crate::view::View;
 use forkwood_sched as sched;
-use forkwood_trees::{Answer, Field, KeysDigest, Read, Result, SharedKeys, TreeId, Values};
+use forkwood_trees::{Answer, Field, KeysDigest, Read, Result, Salt, SharedKeys, TreeId, Values};
 use futures::FutureExt;
 use std::iter::zip;
 use std::sync::Arc;
@@ -45,6 +45,18 @@ impl View {
                 Ok(Answer::Values(self.look_up_once(id, keys).await?))
             }
         }
+    }
+
+    pub(super) async fn fingerprints(
+        &self,
+        tree: TreeId,
+        digest: KeysDigest,
+        salt: &Salt,
+    ) -> Answer {
+        let Some(keys) = self.shared_keys(tree, digest).await else { return Answer::KeysUnknown };
+        let (salt, cost) = (salt.clone(), keys.len() / 16);
+        let all = move || keys.iter().map(|key| salt.fingerprint(key)).collect();
+        Answer::Fingerprints(sched::run_by_cost(cost, all).await)
     }
 
     /// Keeps a proposer's lists, and says whether to look them up now.

@@ -21,6 +21,7 @@ fn kind_of(read: &Read) -> &'static str {
         Read::Get { paths: true, .. } => "get with paths",
         Read::Values { .. } => "values",
         Read::SharedValues { .. } => "shared values",
+        Read::Fingerprints { .. } => "of a list in memory",
         Read::Multiproof { .. } => "multiproof",
     }
 }
