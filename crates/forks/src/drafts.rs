@@ -69,6 +69,8 @@ pub struct Drafting {
     pub job: Background<Result<Arc<Draft>>>,
     /// `None` unless it is made from what another server sends.
     pub(crate) is_origin_silent: Option<watch::Receiver<bool>>,
+    /// Set once the layer is waited for. Until then its second hashing may be left to other servers.
+    pub(crate) is_wanted: watch::Sender<bool>,
 }
 
 impl Drafting {
@@ -79,6 +81,7 @@ impl Drafting {
     /// The layer, unless its making fails or its origin falls silent. The making goes on then, for
     /// the forks that may still follow it.
     pub(crate) async fn wait(&self) -> Option<Arc<Draft>> {
+        self.is_wanted.send_replace(true);
         let silence = self
             .is_origin_silent
             .clone()

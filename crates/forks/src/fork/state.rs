@@ -400,8 +400,14 @@ impl State {
         let job = Background::start(None, proving.map_ok(Arc::new));
         let (block, states) = (&self.view.block, trees.clone());
         let weight = Weight::of(self.view.bytes());
-        let drafting =
-            Drafting { base: block.name(), trees: states, weight, job, is_origin_silent: None };
+        let drafting = Drafting {
+            base: block.name(),
+            trees: states,
+            weight,
+            job,
+            is_origin_silent: None,
+            is_wanted: <_>::default(),
+        };
         let drafting = block.forest.drafts.add(drafting);
         self.drafting = Arc::downgrade(&drafting);
         let draft = drafting.job.wait().await?;

@@ -1,7 +1,7 @@
 //! Hashing a finished layer a second time, so that no bit that flipped in the first is logged.
 //!
 //! It starts from the very bytes that the layer's digest is of. A block whose shares were dealt has
-//! had this from its checkers.
+//! had this from its checkers, and with a whole base another server's hashing may stand for it.
 
 use crate::block::{Block, PartialTree};
 use crate::drafts::Draft;

@@ -275,13 +275,15 @@ impl Sealed {
         layer.is_staged = true;
         let (tip, proving) = (tip.clone(), layer.drafting.clone());
         let (base, trees, weight) = (proving.base, proving.trees.clone(), proving.weight);
-        let is_origin_silent = proving.is_origin_silent.clone();
+        let (is_origin_silent, is_wanted) =
+            (proving.is_origin_silent.clone(), proving.is_wanted.clone());
         let job = Background::start(None, async move {
             let draft = proving.job.wait().await?;
             tip.stage(&draft).await;
             Ok(draft)
         });
-        layer.drafting = Arc::new(Drafting { base, trees, weight, job, is_origin_silent });
+        layer.drafting =
+            Arc::new(Drafting { base, trees, weight, job, is_origin_silent, is_wanted });
     }
 
     /// The memory that the proposal cannot do without, with that of its ancestors.

@@ -30,6 +30,7 @@ mod proving;
 mod receive;
 mod room;
 mod run;
+mod seconding;
 mod sketch;
 mod supply;
 mod timing;

@@ -70,13 +70,15 @@ impl Publications {
             shares: shares as u32,
         };
         let timing = Arc::new(Timing::start());
+        let is_wanted = watch::Sender::default();
         let proving = Proving {
             announcement: announcement.clone(),
             share: share.clone(),
             timing: timing.clone(),
             earlier,
             shares: claims.map(|claims| Arc::new(Shares::new(block, claims, &trees, &share))),
-            has_peers: self.has_peers(),
+            link: link.map(|(_, link)| link.clone()),
+            is_wanted: is_wanted.subscribe(),
             ends: watch::Sender::default(),
             frame: watch::Sender::default(),
         };
@@ -120,6 +122,7 @@ impl Publications {
             weight: publication.weight(),
             job,
             is_origin_silent: None,
+            is_wanted,
         });
         *publication.running.lock() = Arc::downgrade(&drafting);
         Some((drafting, self.note_copy(publisher, ends)))

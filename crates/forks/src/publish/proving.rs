@@ -3,7 +3,8 @@
 use super::checking::{Reply, Shares};
 use super::extension::Earlier;
 use super::layer::supply_frame;
-use super::supply::{Offered, Supply};
+use super::seconding::hash_twice;
+use super::supply::{Offered, Supply, slice_count, step_slices};
 use super::timing::{Step, Timing};
 use super::{Announcement, Content, Encoded, gone, opening};
 use crate::adopt::TreeChange;
@@ -11,6 +12,7 @@ use crate::drafts::Draft;
 use crate::trail::{Cursor, Touched, prove_trail};
 use crate::view::View;
 use forkwood_sched::{self as sched, Share};
+use forkwood_transfer::peers::Link;
 use forkwood_trees::{Error, Result, TreeId};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, ready, try_join_all};
@@ -28,7 +30,10 @@ pub(super) struct Proving {
     pub earlier: Option<Earlier>,
     /// `None` if the block is proved here alone.
     pub shares: Option<Arc<Shares>>,
-    pub has_peers: bool,
+    /// `None` on a store without peers.
+    pub link: Option<Link>,
+    /// Its [`Drafting`](crate::drafts::Drafting)'s.
+    pub is_wanted: watch::Receiver<bool>,
     /// Those of the published copy.
     pub ends: Promise<Vec<Cursor>>,
     pub frame: Promise<Arc<Supply>>,
@@ -98,8 +103,9 @@ impl Proving {
         let staging = staging.inspect(|_| self.timing.ended(Step::LayerStaged));
         let ((), draft) = futures::try_join!(checking, staging)?;
         let draft = Draft { is_proved: true, is_confirmed: shares.is_some().into(), ..draft };
-        if self.has_peers {
-            copy.confirm(&draft, copy.cursors.iter().map(Cursor::proved).collect()).await?;
+        if let Some(link) = &self.link {
+            hash_twice((&copy, &draft), (link, &self.announcement), self.is_wanted, &self.timing)
+                .await?;
         }
         Ok(Arc::new(draft))
     }
@@ -114,8 +120,13 @@ impl Proving {
         new: Option<(Encoded, Vec<u32>)>,
     ) -> HashMap<Content, Offered> {
         let relays = self.announcement.relays.len();
-        let offer = |steps: Encoded| {
-            async move { Ok(Supply::of_bytes(steps.wait().await?, relays)) }.boxed()
+        let offer = |steps: Encoded, count: Option<usize>| {
+            let supply = async move {
+                let steps = steps.wait().await?;
+                let count = count.or(slice_count(steps.len(), relays));
+                Ok(Supply::of_bytes_in(steps, count))
+            };
+            supply.boxed()
         };
         let opening = |starts: Option<Vec<u32>>| {
             let (base, ends, share) =
@@ -126,9 +137,12 @@ impl Proving {
             };
             supply.boxed()
         };
-        let mut contents = vec![(Content::Steps, offer(steps)), (Content::Opening, opening(None))];
+        let mut contents = vec![
+            (Content::Steps, offer(steps, step_slices(&self.announcement))),
+            (Content::Opening, opening(None)),
+        ];
         if let Some((steps, starts)) = new {
-            contents.push((Content::NewSteps, offer(steps)));
+            contents.push((Content::NewSteps, offer(steps, None)));
             contents.push((Content::NewOpening, opening(Some(starts))));
         }
         for content in [Content::OldLeaves, Content::Layer] {

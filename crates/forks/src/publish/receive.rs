@@ -162,6 +162,7 @@ impl Publications {
             weight: publication.weight(),
             job,
             is_origin_silent,
+            is_wanted: <_>::default(),
         }))
     }
 }

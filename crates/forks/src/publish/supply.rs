@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use forkwood_transfer::peers::encode;
-use forkwood_transfer::peers::publication::{Content, Offer, SliceId};
+use forkwood_transfer::peers::publication::{Announcement, Content, Offer, SliceId};
 use forkwood_trees::{Code, Result};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, ready};
@@ -18,6 +18,9 @@ const MAX_SLICE_BYTES: usize = 512 << 10;
 /// The origin sends the bytes itself if that takes no more than this for all servers together.
 const MAX_DIRECT_BYTES: usize = 1 << 20;
 
+/// A key, and in a map its value.
+const USUAL_STEP_BYTES: usize = 40;
+
 /// It is made when it is first asked for.
 pub(super) type Offered = Shared<BoxFuture<'static, Result<Arc<Supply>>>>;
 
@@ -28,17 +31,30 @@ pub(super) struct Supply {
     make: Box<dyn Fn(usize) -> BoxFuture<'static, Result<Bytes>> + Send + Sync>,
 }
 
-/// The size of a slice of content that has about this many `bytes`.
-fn slice_bytes(bytes: usize, relays: usize) -> usize {
-    (bytes / (SLICES_PER_RELAY * relays.max(1))).clamp(MIN_SLICE_BYTES, MAX_SLICE_BYTES)
+/// The slices of content that has about this many `bytes`, or `None` if the origin sends it itself.
+pub(super) fn slice_count(bytes: usize, relays: usize) -> Option<usize> {
+    let each = (bytes / (SLICES_PER_RELAY * relays.max(1))).clamp(MIN_SLICE_BYTES, MAX_SLICE_BYTES);
+    (bytes * relays > MAX_DIRECT_BYTES).then(|| bytes.div_ceil(each))
+}
+
+/// The slices of [`Content::Steps`], if the announcement tells. They are then fetched beside their
+/// offer, and not after it.
+pub(super) fn step_slices(announcement: &Announcement) -> Option<usize> {
+    let steps: u64 = announcement.digests.iter().map(|digest| digest.steps).sum();
+    slice_count(steps as usize * USUAL_STEP_BYTES, announcement.relays.len())
 }
 
 impl Supply {
     pub fn of_bytes(bytes: Bytes, relays: usize) -> Self {
-        let is_direct = bytes.len() * relays <= MAX_DIRECT_BYTES;
-        let each = if is_direct { bytes.len() } else { slice_bytes(bytes.len(), relays) };
-        let slices = if is_direct { 1 } else { bytes.len().div_ceil(each) };
-        let cut = move |nth| ready(Ok(bytes.slice(nth * each..bytes.len().min((nth + 1) * each))));
+        let count = slice_count(bytes.len(), relays);
+        Self::of_bytes_in(bytes, count)
+    }
+
+    /// `count` is as [`slice_count`] gives it.
+    pub fn of_bytes_in(bytes: Bytes, count: Option<usize>) -> Self {
+        let (is_direct, slices, length) = (count.is_none(), count.unwrap_or(1), bytes.len());
+        let cut =
+            move |nth| ready(Ok(bytes.slice(nth * length / slices..(nth + 1) * length / slices)));
         Self { is_direct, ..Self::of_slices(slices, cut) }
     }
 

@@ -21,6 +21,8 @@ pub(super) enum Step {
     Opened,
     LayerFetched,
     LayerStaged,
+    /// Another server has made the same layer.
+    Seconded,
     Committed,
 }
 
@@ -100,6 +102,7 @@ impl Step {
             Self::Opened => "opened",
             Self::LayerFetched => "layer_fetched",
             Self::LayerStaged => "layer_staged",
+            Self::Seconded => "seconded",
             Self::Committed => "committed",
         }
     }

@@ -7,7 +7,7 @@
 
 use super::gone;
 use super::laggards::Laggards;
-use super::supply::unseal;
+use super::supply::{step_slices, unseal};
 use bytes::Bytes;
 use forkwood_transfer::peers::publication::{Announcement, Content, Offer, SliceId};
 use forkwood_transfer::peers::{Link, Request, encode};
@@ -52,6 +52,8 @@ pub(super) struct Transfer {
     origin: ServerId,
     relays: Vec<ServerId>,
     shares: u32,
+    /// How many slices its steps are likely to have.
+    step_slices: u32,
     laggards: Arc<Laggards>,
     /// Has a permit for each share that may be checked here at once.
     pub checking: Arc<Semaphore>,
@@ -170,6 +172,7 @@ impl Transfer {
             origin: announcement.origin,
             relays: announcement.relays.clone(),
             shares: announcement.shares,
+            step_slices: step_slices(announcement).unwrap_or(0) as u32,
             laggards: laggards.clone(),
             checking: Semaphore::new(CHECKS_AT_ONCE).into(),
             relayed: watch::Sender::default(),
@@ -206,7 +209,14 @@ impl Transfer {
     pub fn slices(self: Arc<Self>, content: Content) -> impl Future<Output = Result<Vec<Coming>>> {
         let (offered, coming) = oneshot::channel();
         let fetching = self.clone();
-        self.start(async move { fetching.fetch_offered(content, offered).await });
+        let (arrivals, early) =
+            Coming::many(if content == Content::Steps { self.step_slices } else { 0 });
+        self.start(async move {
+            futures::join!(
+                fetching.fetch_offered(content, early, offered),
+                fetching.fetch_slices(content, arrivals)
+            );
+        });
         async { coming.await.map_err(|_| gone())? }
     }
 
@@ -264,9 +274,11 @@ impl Transfer {
         }
     }
 
+    /// The `early` slices are on their way already, and are dropped if the offer has another count.
     async fn fetch_offered(
         &self,
         content: Content,
+        early: Vec<Coming>,
         mut offered: oneshot::Sender<Result<Vec<Coming>>>,
     ) {
         let publication = self.publication;
@@ -285,6 +297,10 @@ impl Transfer {
             Err(error) => return drop(offered.send(Err(error))),
         };
         self.is_origin_silent.send_replace(false);
+        if early.len() == count as usize {
+            return drop(offered.send(Ok(early)));
+        }
+        drop(early);
         let (arrivals, coming) = Coming::many(count);
         drop(offered.send(Ok(coming)));
         self.fetch_slices(content, arrivals).await;

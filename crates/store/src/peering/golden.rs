@@ -25,6 +25,7 @@ fn messages() {
     golden.raw_reply(of, "Copy Archive");
     golden.reply::<()>(of, "Suspect Announce KeepProposal RelaySuspect Keys PinBases Hail");
     golden.reply::<bool>(of, "HasOrder ReadHistory");
+    golden.reply::<u128>(of, "OwnLayer");
     golden.reply::<Holdings>(of, "Holdings");
     golden.reply::<Packed>(of, "Piece");
     golden.reply::<Relayed>(of, "RelayPiece");

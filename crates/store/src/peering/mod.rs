@@ -131,6 +131,7 @@ impl Store {
                 let view = inner.base_of(&announcement).await?.ok_or_else(behind)?;
                 inner.publications.check(&view, share, claim).await
             }
+            Request::OwnLayer(id) => Ok(encode(&inner.publications.own_layer(id).await?)),
             Request::Hail => Ok(encode(&())),
         }
     }

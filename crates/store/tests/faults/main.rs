@@ -33,3 +33,4 @@ mod stale;
 mod state_copy;
 mod unequal_layers;
 mod verify;
+mod whole_publishing;

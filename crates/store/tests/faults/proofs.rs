@@ -29,7 +29,7 @@ impl LayerSource for Offer {
     }
 }
 
-fn new_store() -> (Store, TempDir) {
+pub fn new_store() -> (Store, TempDir) {
     let dir = tempdir().unwrap();
     let options = quick_options(dir.path());
     Store::create(dir.path(), &Genesis::default(), 8, &options, &|_| ()).unwrap();
@@ -41,7 +41,7 @@ fn set(slots: impl IntoIterator<Item = u64>, value: u64) -> Write {
     Write::default().with(TreeId::PUBLIC_DATA, slots.into_iter().map(item))
 }
 
-async fn written(store: &Store, write: Write) -> Fork {
+pub async fn written(store: &Store, write: Write) -> Fork {
     let mut fork = store.fork(None).unwrap();
     fork.run_one(write).await.unwrap();
     fork

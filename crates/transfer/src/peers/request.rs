@@ -96,6 +96,8 @@ pub enum Request {
     ReadHistory {
         anew: bool,
     },
+    /// The digest of the layer that the receiver hashes for the sender's publication: `u128`.
+    OwnLayer(u128),
 }
 
 /// The reply may end before `to`, but has at least one block if there is any.
@@ -135,6 +137,7 @@ impl Request {
             | Self::Offer(..)
             | Self::Slice(_)
             | Self::Check(..)
+            | Self::OwnLayer(_)
             | Self::CutSlice(_)
             | Self::Keys { .. }
             | Self::Order(_)
