@@ -59,7 +59,7 @@ Nearly all of those are cache misses. The client's four passes add a tenth to th
 
 Each key took a lock and up to two SipHashes at each of five visits, and a lock waits for all earlier reads. A list is now hashed once a visit and sorted by shard, and a path's records are prefetched together. With no hashing ahead, all that is not hashing fell from 95, 95 and 94 for each 100 samples in the kernels to 85, 83 and 91. That is 4% of the server's CPU.
 
-With both changes, a spread build of 8,000 took 250, 269 and 282 ms, and not 276, 324 and 312. Its server took 576, 614 and 637 ms of CPU, and not 623, 698 and 769.
+With both changes, a spread build of 8,000 took 250, 269 and 282 ms, and not 276, 324 and 312. Its server took 576, 614 and 637 ms of CPU, and not 623, 698 and 769. **Two later sets showed less.** In one the build took 290, 297 and 264 ms against 269, 273 and 310. With holders that were stopped two thirds of the time it took 320, 316 and 281 against 293, 326 and 310.
 
 ## The timeline
 
@@ -89,12 +89,13 @@ Python and TypeScript were not timed.
 
 [`starved.py`](results/view-build/starved.py) lets one builder of six run for a fiftieth of the time, and shows the same signs with no miss. By reading, both have one cause. A losing build went on after the next slot had begun, so a builder that is slower than a slot ran several at once. And the times of requests are summed for each client, so each build took the sums of the others.
 
-Builders now [stop builds that cannot win](../docs/clients.md). Without a clock a losing build still has its whole period, so a slow builder can still run several.
+Builders now [stop builds that cannot win](../docs/clients.md). With a period of 300 ms, in two runs each, the starved builder's slowest build took 619 and 823 ms, and not 1,263 and 949. It finished 13 of its 32 builds, and none had lost all its sums, where 16 had. Without a clock a losing build still has its whole period, so a slow builder can still run several.
 
 ## What stands
 
 1. **Without IFMA, about three quarters of its server's CPU are hashes that its roots need.** Where the builders fill the machine, no work on the rest can bring a slot to 0.8 of 0.5.0's, which hashed no large write ahead.
-2. On idle cores, 6 to 14% more than the least is still hashed, since the first writes cannot know the block's size.
-3. Each key is found twice. Keeping the first answer would save about 4% with IFMA, by the profile, and take 150 bytes a key. It was not built.
-4. At the full peak the builder waited 471 ms of 1,000 for its keys. That run's holders suggested 1.5 million leaves a slot, where the builders asked for 0.8 million keys. Whether their disks decide the wait cannot be seen here.
-5. The report's split of a build is wrong while one client runs several.
+2. About 160,000 of 380,000 hashes still come after the last write, on the spread state: the last part's, the shared levels, and the nodes above new leaves. By count the last are 30,000, and could be hashed ahead with no repeat.
+3. On idle cores, 6 to 14% more than the least is still hashed, since the first writes cannot know the block's size.
+4. Each key is found twice. Keeping the first answer would save about 4% with IFMA, by the profile, and take 150 bytes a key. It was not built.
+5. At the full peak the builder waited 471 ms of 1,000 for its keys. That run's holders suggested 1.5 million leaves a slot, where the builders asked for 0.8 million keys. Whether their disks decide the wait cannot be seen here.
+6. The report's split of a build is wrong while one client runs several.

@@ -106,6 +106,7 @@ async fn parts_grow_step_by_step_though_all_keys_have_come() {
         let view = ExecutorView::open(&cluster.admin().await, None).await.unwrap();
         let mut parts = view.dry_run_in_parts(&block, read);
         let mut given = parts.next().await.unwrap().unwrap().len();
+        assert!(given == piece || view.fetches().round_trips == 1, "a first part of {given}");
         until(async || view.fetches().keys == block.len() as u64).await;
         while let Some(part) = parts.next().await.unwrap() {
             assert!(part.len() <= 2 * given, "a part of {} after {given}", part.len());
