@@ -3,6 +3,8 @@
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { Fingerprinted } from '../src/executor/fingerprinted.js';
+import { keyOf, PACKED_ZERO } from '../src/executor/packed.js';
 import { ExecutorView, field } from '../src/index.js';
 import { LocalCluster, until } from './support/cluster.js';
 import { Network } from './support/proxy.js';
@@ -117,6 +119,17 @@ test('a validator loads a list by name from whichever server has it, or else not
   assert.equal(await missesWith(half), 1);
   for (const wrong of [name.subarray(0, 30), Buffer.alloc(400, 255)]) {
     assert.equal(await missesWith(wrong), 2);
+  }
+});
+
+test('no fingerprint is read once two values have shared one', () => {
+  // The key zero has the fingerprint zero, whatever the salt.
+  const [named, key, zero] = [new Fingerprinted(), keyOf(1, PACKED_ZERO), Buffer.alloc(10)];
+  named.add(1, Buffer.concat([zero, zero]), [field(7), field(7)]);
+  assert.deepEqual([named.get(key), named.isSpoiled], [field(7).toString('latin1'), false]);
+  for (const value of [undefined, field(7)]) {
+    named.add(1, zero, [value]);
+    assert.deepEqual([named.get(key), named.isSpoiled], [undefined, true]);
   }
 });
 

@@ -57,7 +57,8 @@ export class Cache {
 
   /** Where lists of so many more keys go. If those would be too many, it forgets the others. */
   namedFor(keys: number): Fingerprinted {
-    if (!this.#named || this.#named.size + keys > this.blockKeys) this.#named = new Fingerprinted();
+    if (!this.#named || this.#named.isSpoiled || this.#named.size + keys > this.blockKeys)
+      this.#named = new Fingerprinted();
     return this.#named;
   }
 

@@ -322,8 +322,9 @@ export class ExecutorView extends ExecutorState implements AsyncDisposable {
    * `load` for a list that was published by name. If no server has it within about a second, or
    * longer for a large one, it loads nothing.
    *
-   * The view knows the list's keys by fingerprints with a secret salt of its own. Whoever chooses the
-   * keys, the chance that a read takes one for another is below 2^-63 for each 65,536 that are listed.
+   * The view knows the list's keys by fingerprints with a secret salt of its own. A listed key always
+   * reads right. Whoever chooses the keys, the chance that any other is taken for a listed one is
+   * below 2^-63 for each 65,536 of those.
    */
   async loadNamed(name: Uint8Array): Promise<void> {
     if (!(name instanceof Uint8Array)) throw invalid("a key list's name is bytes");

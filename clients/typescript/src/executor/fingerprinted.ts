@@ -19,16 +19,34 @@ export class Fingerprinted {
   /** By tree and fingerprint. */
   readonly #trees: Map<bigint, Packed | null>[] = [];
 
+  #isSpoiled = false;
+
+  /** Whether two listed keys with different values have shared a fingerprint. It is empty then. */
+  get isSpoiled(): boolean {
+    return this.#isSpoiled;
+  }
+
   get size(): number {
     return this.#trees.reduce((sum, values) => sum + values.size, 0);
   }
 
   add(tree: number, fingerprints: Buffer, values: readonly (Field | undefined)[]): void {
+    if (this.#isSpoiled) return;
     this.#trees[tree] ??= new Map();
+    const known = this.#trees[tree];
     for (const [place, value] of values.entries()) {
       const at = place * FINGERPRINT_BYTES;
       const [high, low] = [fingerprints.readBigUInt64BE(at), fingerprints.readUInt16BE(at + 8)];
-      this.#trees[tree].set((high << 16n) | BigInt(low), value?.toString('latin1') ?? null);
+      const [fingerprint, packed] = [
+        (high << 16n) | BigInt(low),
+        value?.toString('latin1') ?? null,
+      ];
+      const earlier = known.get(fingerprint);
+      if (earlier !== undefined && earlier !== packed) {
+        [this.#isSpoiled, this.#trees.length] = [true, 0];
+        return;
+      }
+      known.set(fingerprint, packed);
     }
   }
 

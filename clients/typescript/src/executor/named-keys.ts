@@ -88,21 +88,23 @@ export class Search {
     const { base } = this;
     const named = base.cache.namedFor(this.#keys);
     const from = this.client.atParentOf(this.fork, { toValidators: true });
-    const isLoaded = async (part: Part) => {
+    const fetch = async (part: Part) => {
       // They are asked for apart, since the values may have to wait for the block.
       const [fingerprints, values] = await Promise.all([
         this.#onceItHasCome(() => from.fingerprints(part.tree, part, named.salt)),
         this.#onceItHasCome(() => base.askOfBase(source, (it) => it.namedValues(part.tree, part))),
         base.headerCheck,
       ]);
-      if (!values || fingerprints?.length !== FINGERPRINT_BYTES * values.length) return false;
-      named.add(part.tree, fingerprints, values);
-      base.fetches.keys += values.length;
-      return true;
+      if (!values || fingerprints?.length !== FINGERPRINT_BYTES * values.length) return undefined;
+      return { tree: part.tree, fingerprints, values };
     };
     base.fetches.roundTrips += 1;
-    const loaded = await Promise.all(this.#parts.map((part) => isLoaded(part).catch(() => false)));
-    this.#parts = this.#parts.filter((_, place) => !loaded[place]);
+    const fetched = await Promise.all(this.#parts.map((it) => fetch(it).catch(() => undefined)));
+    // All at once, so that no read finds one of two keys that share a fingerprint.
+    for (const it of fetched) if (it) named.add(it.tree, it.fingerprints, it.values);
+    if (named.isSpoiled) return;
+    for (const it of fetched) base.fetches.keys += it?.values.length ?? 0;
+    this.#parts = this.#parts.filter((_, place) => !fetched[place]);
   }
 
   async #onceItHasCome<T>(ask: () => Promise<T | undefined>): Promise<T | undefined> {

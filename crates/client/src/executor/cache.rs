@@ -96,18 +96,30 @@ impl Cache {
 
     /// The salt for lists of `keys` more keys. If those would be too many, it forgets the others.
     pub fn salt_for(&mut self, keys: usize, trees: usize) -> Arc<Salt> {
-        if self.named.take_if(|it| it.len() + keys > block_keys(self.generation_keys)).is_some() {
-            self.keys_read.expect_repeats();
+        if self.named.as_ref().is_some_and(|it| it.len() + keys > block_keys(self.generation_keys))
+        {
+            self.forget_named();
         }
         self.keys_read.reserve(keys);
         self.named.get_or_insert_with(|| Fingerprinted::new(trees)).salt().clone()
     }
 
-    /// Does nothing if that salt has been replaced, as it is for each block.
-    pub fn add_named(&mut self, salt: &Arc<Salt>, part: Part) {
-        if let Some(named) = self.named.as_mut().filter(|it| Arc::ptr_eq(it.salt(), salt)) {
-            named.add(part);
+    /// False if that salt has been replaced, or does not tell the keys apart. In the second case all
+    /// that was loaded with it is forgotten.
+    pub fn add_named(&mut self, salt: &Arc<Salt>, parts: Vec<Part>) -> bool {
+        let Some(named) = self.named.as_mut().filter(|it| Arc::ptr_eq(it.salt(), salt)) else {
+            return false;
+        };
+        let is_added = parts.into_iter().all(|part| named.add(part));
+        if !is_added {
+            self.forget_named();
         }
+        is_added
+    }
+
+    fn forget_named(&mut self) {
+        self.named = None;
+        self.keys_read.expect_repeats();
     }
 
     /// A key that is here already must come with the same value, unless [`Cache::make_own`] came
@@ -223,6 +235,22 @@ fn a_value_that_a_block_has_replaced_is_never_read_again() {
     cache.rewind();
     let values = [1, 2].map(|key| cache.read(&Key::new(TreeId(1), Field::from(key))));
     assert_eq!(values, [Some(Some(Field::from(7))), Some(None)]);
+}
+
+#[test]
+fn no_fingerprint_is_read_once_two_values_have_shared_one() {
+    let (mut cache, key) = (Cache::new(10), Key::new(TreeId(1), Field::from(5)));
+    let salt = cache.salt_for(3, 2);
+    let part = |value: u64| Part {
+        tree: key.tree,
+        fingerprints: [salt.fingerprint(&key.field)].into(),
+        values: [Some(value.into())].into(),
+    };
+    assert!(cache.add_named(&salt, vec![part(7), part(7)]));
+    assert_eq!(cache.read(&key), Some(Some(Field::from(7))));
+    assert!(!cache.add_named(&salt, vec![part(8)]));
+    assert_eq!([cache.read(&key), cache.peek(&key)], [None, None]);
+    assert!(!cache.add_named(&salt, vec![part(7)]) && cache.salt_for(1, 2) != salt);
 }
 
 #[test]

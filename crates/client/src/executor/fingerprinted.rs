@@ -55,7 +55,9 @@ impl Fingerprinted {
         self.was_read.len()
     }
 
-    pub fn add(&mut self, part: Part) {
+    /// False if two listed keys with different values share a fingerprint. It must not be read then.
+    #[must_use]
+    pub fn add(&mut self, part: Part) -> bool {
         assert_eq!(part.fingerprints.len(), part.values.len());
         let (first, count) = (self.len() as u32, part.values.len());
         self.was_read.resize(self.len() + count, false);
@@ -64,8 +66,15 @@ impl Fingerprinted {
         index.reserve(count);
         for (fingerprint, position) in part.fingerprints.iter().zip(first..) {
             let is_at = |position| holds(parts, position, part.tree, fingerprint);
-            *has_repeats |= index.set(KeyHash::of(fingerprint), is_at, position).is_some();
+            if let Some(earlier) = index.set(KeyHash::of(fingerprint), is_at, position) {
+                let (number, at) = locate(parts, earlier);
+                if parts[number].1.values[at] != part.values[(position - first) as usize] {
+                    return false;
+                }
+                *has_repeats = true;
+            }
         }
+        true
     }
 
     /// The outer `None` is a miss.
@@ -126,7 +135,7 @@ fn it_finds_each_listed_key_in_any_order_and_no_other_and_notes_each_once() {
     for (tree, keys) in [(1, 0..50), (2, 30..80), (1, 40..100)] {
         let fingerprints = keys.clone().map(|n| lists.salt().fingerprint(&n.into())).collect();
         let values = keys.map(|n| value(tree, n)).collect();
-        lists.add(Part { tree: TreeId(tree), fingerprints, values });
+        assert!(lists.add(Part { tree: TreeId(tree), fingerprints, values }));
     }
     for n in (0..60).chain((0..120).rev()) {
         for (tree, listed) in [(0, 0..0), (1, 0..100), (2, 30..80)] {

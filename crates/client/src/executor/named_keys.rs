@@ -43,8 +43,8 @@ impl ExecutorView {
     /// a second, or longer for a large one, it loads nothing.
     ///
     /// The view knows the list's keys by [fingerprints](forkwood_trees::Salt) with a secret salt of
-    /// its own. Whoever chooses the keys, the chance that a read takes one for another is below
-    /// 2^-63 for each 65,536 that are listed.
+    /// its own. A listed key always reads right. Whoever chooses the keys, the chance that any other
+    /// is taken for a listed one is below 2^-63 for each 65,536 of those.
     pub async fn load_named(&self, name: &[u8]) {
         let (base, mut keys) = (&self.0.base, KeyList::default());
         let (parent, mut parts) = (base.parent(), parts_of(name, base.block_keys()));
@@ -105,13 +105,13 @@ impl BaseReader {
             ],
             answers: [Ok(Answer::KeysUnknown), Ok(Answer::KeysUnknown)],
         };
-        let mut parts = Vec::from_iter(parts.iter().map(ask));
+        let mut asked = Vec::from_iter(parts.iter().map(ask));
         self.count_round_trip(0);
         loop {
             let beside = Purpose::Beside(self.fork_server.load(Relaxed));
             let purpose = if writer.is_open() { beside } else { Purpose::Fork };
             let [fingerprints, values] = [0, 1].map(|half| {
-                let lacking = parts.iter().filter(|it| it.lacks(half));
+                let lacking = asked.iter().filter(|it| it.lacks(half));
                 Vec::from_iter(lacking.map(|it| it.reads[half].clone()))
             });
             // They are asked for apart, since the values may have to wait for the block.
@@ -125,28 +125,33 @@ impl BaseReader {
                 self.ask_shared(writer, search.at, values)
             );
             for (half, answers) in [(0, answers.0), (1, answers.1)] {
-                let lacking = parts.iter_mut().filter(|it| it.lacks(half));
+                let lacking = asked.iter_mut().filter(|it| it.lacks(half));
                 lacking.zip(answers).for_each(|(it, answer)| it.answers[half] = answer);
             }
             let is_coming =
                 |it: &Asked| it.answers.iter().all(Result::is_ok) && (it.lacks(0) || it.lacks(1));
-            if !parts.iter().any(is_coming) || search.started.elapsed() >= search.on_its_way() {
+            if !asked.iter().any(is_coming) || search.started.elapsed() >= search.on_its_way() {
                 break;
             }
             sleep(PAUSE).await;
         }
-        let add = |Asked { part: (tree, digest), answers, .. }| match answers {
-            [Ok(Answer::Fingerprints(fingerprints)), Ok(Answer::Values(values))]
-                if [fingerprints.len(), values.len()] == [digest.count as usize; 2] =>
-            {
-                self.count_loaded(values.len());
-                let part = Part { tree, fingerprints, values };
-                self.with_cache_of(parent, |cache| cache.add_named(&salt, part));
-                None
+        let (mut whole, mut rest) = (Vec::new(), Vec::new());
+        for Asked { part: (tree, digest), answers, .. } in asked {
+            match answers {
+                [Ok(Answer::Fingerprints(fingerprints)), Ok(Answer::Values(values))]
+                    if [fingerprints.len(), values.len()] == [digest.count as usize; 2] =>
+                {
+                    whole.push(Part { tree, fingerprints, values });
+                }
+                _ => rest.push((tree, digest)),
             }
-            _ => Some((tree, digest)),
-        };
-        parts.into_iter().filter_map(add).collect()
+        }
+        let keys = whole.iter().map(|part| part.values.len()).sum();
+        if self.with_cache_of(parent, |cache| cache.add_named(&salt, whole)) == Some(false) {
+            return parts.to_vec();
+        }
+        self.count_loaded(keys);
+        rest
     }
 }
 
