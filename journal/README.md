@@ -160,6 +160,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [holds-in-the-log](holds-in-the-log.md) | Why no timer or change of leader ends a hold |
 | | [write-digests](write-digests.md), [readers-secrets](readers-secrets.md) | How validators avoid uploading the same block, and learn nothing of other readers' writes |
 | | [tree-digests](tree-digests.md) | How a validator names a published block, whatever its cuts and encoding |
+| | [second-half-of-a-slot](second-half-of-a-slot.md) | Fingerprints for validators, a second hashing by a peer, and the round trips from `publish` to the commit |
 | | [placement](placement.md) | Which server takes a fork |
 | | [moves](moves.md) | Which moves of forks between servers pay |
 | | [stolen-servers](stolen-servers.md) | Who the last validators are, and why twin forks, no beat and second copies lost |

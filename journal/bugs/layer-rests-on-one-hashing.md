@@ -12,6 +12,8 @@
 | Hash only the leaves that changed | On paper. The others are copied from memory that the proof read earlier, so a flip there would pass |
 | Do it in a store that stands alone too | Not done. Nobody takes its layers on trust, and its commits would hash half as much again |
 
+On a whole state, [another server's equal layer](../second-half-of-a-slot.md#the-second-hashing) has since come to stand for it, if that is there before the commit.
+
 **What stands.** The second hashing is on the same machine. It finds a bit that flips once, and not a processor that makes the same mistake twice.
 
 **Cost.** Nothing for a block whose shares are dealt, as in the peak's slot. Below are three servers with a whole state of a million leaves, one builder, six validators and 1,000 transactions, in six slots. All shared three cores of a machine whose load was 90 to 120, in a test build, so only the CPU is steady. The runs alternated, and no answer was wrong.

@@ -1,5 +1,5 @@
 // delay HOST ONE_WAY_US MB_PER_S LISTEN:TARGET... : a TCP delay line between ports of one address.
-// A rate above 0 caps what the targets send back, all together.
+// A rate above 0 caps what the targets send back, all together, and is shared fairly.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <errno.h>
@@ -15,8 +15,9 @@
 #include <unistd.h>
 
 enum { FDS = 16384 };
+static const long WAITING = 1L << 62;
 typedef struct Chunk { struct Chunk *next; long due; int length, sent; char bytes[]; } Chunk;
-static int peer[FDS], target[FDS], is_target[FDS], top;
+static int peer[FDS], target[FDS], is_target[FDS], top, turn;
 static Chunk *head[FDS], *tail[FDS];
 
 static long now(void) {
@@ -52,6 +53,15 @@ int main(int count, char **words) {
     }
     for (;;) {
         long time = now(), next = time + 900000000;
+        // The connections take turns on the link, a chunk each.
+        for (int idle = 0; idle <= top && free_at <= time + 200000; idle++) {
+            Chunk *it = head[turn = (turn + 1) % (top + 1)];
+            while (it && it->due != WAITING) it = it->next;
+            if (!it) continue;
+            free_at = (free_at > time - 200000 ? free_at : time) + it->length * 1000L / rate;
+            it->due = free_at + delay, idle = 0;
+        }
+        if (free_at > time + 200000) next = free_at - 100000;
         for (int fd = 0; fd <= top; fd++) {
             for (Chunk *it; (it = head[fd]); head[fd] = it->next, free(it)) {
                 if (it->due > time) { next = it->due < next ? it->due : next; break; }
@@ -77,13 +87,11 @@ int main(int count, char **words) {
                     epoll_ctl(poll, EPOLL_CTL_ADD, ends[j], &event);
                 }
             } else if (peer[fd]) {
-                int length = read(fd, buffer, sizeof buffer), to = peer[fd];
+                int length = read(fd, buffer, rate && is_target[fd] ? 8192 : sizeof buffer), to = peer[fd];
                 if (length < 0 && errno == EAGAIN) continue;
                 if (length <= 0) length = 0, epoll_ctl(poll, EPOLL_CTL_DEL, fd, 0);
-                long leaves = time;
-                if (rate && is_target[fd]) leaves = free_at = (free_at > time ? free_at : time) + length * 1000L / rate;
                 Chunk *it = malloc(sizeof *it + length);
-                *it = (Chunk){0, leaves + delay, length, 0};
+                *it = (Chunk){0, rate && is_target[fd] ? WAITING : time + delay, length, 0};
                 memcpy(it->bytes, buffer, length);
                 *(head[to] ? &tail[to]->next : &head[to]) = it;
                 tail[to] = it;
