@@ -151,6 +151,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [building-in-parts](building-in-parts.md) | A builder's timeline, dry runs in parts, and why 200 ms slots still miss |
 | | [hashing-on-idle-cores](hashing-on-idle-cores.md) | What a builder of transfers hashes, against what it must, and the builds of 20 s |
 | | [one-block-at-a-time](one-block-at-a-time.md) | How overload ends after a long stall |
+| | [overlapping-slots](overlapping-slots.md) | What is dearer when slots overlap, and when a builder stops |
 | | [large-and-deep-blocks-in-views](large-and-deep-blocks-in-views.md) | How a view's cache, key list and dry run are sized by need |
 | | [branches](branches.md) | How a builder tries many ways on from a half-built block for the traffic of one |
 | | [round-trips](round-trips.md) | Where a distant slot's round trips went, and how windows grow with the link |

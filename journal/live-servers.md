@@ -17,4 +17,4 @@ each had committed in time with no validator late. Either the server or the gene
 The server was right. It fails its health check, tells its peers that it is not ready, and sends every client on, so to a user it is the same as one that has not started. The generator already excused that one. Status now has `joining`, which once false
 stays false until the process ends. A server that loses its state while it runs is still waited for, and the report names each server that was excused, with its number of slots.
 
-A server that has been paused or cut off [is now joining again](returning.md).
+A server that has been paused or cut off [is returning](returning.md), and a slot waits for it. [For a time it did not](bugs/bench-excused-a-returning-server.md).

@@ -13,6 +13,8 @@ A zone that came back after 20 s added up to 2.1 s to a slot on loopback. With e
 
 ## Who has been away
 
+**[The excuse below was withdrawn](bugs/bench-excused-a-returning-server.md).** Such a server now says `returning`, and a slot waits for it. This entry's figures for the slots after a return were taken with the excuse, so they do not compare with the old program's.
+
 [The generator's rule](live-servers.md) is unchanged: it excuses a server that is joining, and its report names it in each slot. What changed is when a server is joining. That must not let a slow one hide.
 
 | A server is out of service | Verdict |

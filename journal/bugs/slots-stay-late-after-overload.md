@@ -55,3 +55,22 @@ That run was then made, three times for each commit. [The entry on overload](../
 - **That folds are the cause is still not shown,** since these runs kept no counters either. Lateness that comes in stretches fits them. But back to back, with the folds running, no slot of 3af9eeee was longer than its period. Its servers' CPU after the slowing was 6 to 15% over the control's, which in the worst run is 90% of the eight cores before the generator's share.
 
 What is left to try is folding at an even rate, with the holders' counters read in each slot.
+
+## Slot by slot
+
+[A script](../results/late-slots/why.py) then read who used the cores during each slot, from its builders' start to its commit. It ran the same load on six cores of a busy machine, with IFMA, no fault and [the newer rule for builders](../overlapping-slots.md).
+
+| Period, ms | Missed | Correlation of a slot's own time with the holders' CPU | Holders' CPU, s: slots within the period; over it | By a linear fit, ms for each second of that CPU | For each ms that it began late |
+|---|---|---|---|---|---|
+| 258 | 5 of 160 | 0.72 | 0.14; 0.63 | 201 | -0.07 |
+| 201 | 68 of 160 | 0.83 | 0.10; 0.31 | 217 | 0.07 |
+| 178 | 79 of 160 | 0.83 | 0.09; 0.25 | 221 | 0.05 |
+| 208 | 38 of 200 | 0.68 | 0.13; 0.34 | 180 | -0.01 |
+
+**So a slot that begins late is no dearer, and the stretches of late slots are the folds.** The voters' CPU rises with them too. Each core that other programs took added 16 to 22 ms.
+
+These periods came from 32 slots back to back, and were too short. Held forks keep the floor down for their 12 s, so folds were few in the first 70 slots on the clock. With no held forks, and a period from 64 slots, two runs missed 18 and none of 120.
+
+**Folds at `nice` 10 lost,** in the commit "Try holders' folds at nice 10". In three alternate runs a second of the holders' CPU cost 181, 181 and 214 ms with it, and 181, 212 and 220 without. They missed 5, 35 and 91 slots of 120, against 7, 63 and 69, as the machine's load rose. Why it gains nothing was not found.
+
+It stands where holders share their cores with the servers that take forks. Folding at an even rate is still untried.
