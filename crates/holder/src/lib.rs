@@ -194,14 +194,7 @@ impl Holder {
     /// the floor rises, after each [`Holder::take`], and again after an error. With nothing to do it
     /// costs nothing.
     pub async fn follow(&self, floor: Floor) -> Result<()> {
-        self.with_link(move |inner, link| {
-            let humbly = || {
-                _ = rustix::process::nice(10);
-                inner.follow(link, floor)
-            };
-            std::thread::scope(|scope| scope.spawn(humbly).join().expect("a fold does not panic"))
-        })
-        .await
+        self.with_link(move |inner, link| inner.follow(link, floor)).await
     }
 
     /// Fetches an extent from `donors`, which may be holders or stores of any cut. It needs none if
