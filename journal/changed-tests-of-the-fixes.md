@@ -70,3 +70,14 @@ It ran at a load of 100 to 400. Beside the failures above and in the entries of 
 | `no_module_imports_from_a_later_group`, `modules_import_one_way` | Merging drafts had come to need a block's groups. It is now in `proof/` |
 | The API's docs | A link to a private module |
 | The socket's `same-as-aztec.test.mjs` | [Its time limit](quick-ci.md), with no assertion failing |
+
+## With the changes for speed
+
+A model that wrote none of these read their diffs. No limit, timing, load or seed of a fault test changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `faults/returning.rs`, four tests | They wait for `returning` where they waited for `joining` | As strict. Two assert more |
+| `cli/readiness.rs` | One lost its `should_panic`. Another's set-up is a helper, and damages the same byte | As strict |
+| `trail/streamed.rs`, two tests | They wait for the workers after each write, and are told that two cores are idle | Same assertions. They no longer have jobs under way while the next write runs |
+| `worker/late.rs` in `bench` | The model and three tests use the new rule | Same cases and limits |

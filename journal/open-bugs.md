@@ -59,10 +59,11 @@ These were only read, or seen once.
 - A volume that has lost both slots of its superblock [has no bar](bugs/adopt-lifts-the-bar.md) against a program that is too old.
 - Hashing behind a builder keeps about one more copy of its fork's hashes, which no budget is charged for.
 - A published block's origin checks late shares itself, three at once but any number in all. At the full peak, transfers without skew took up to 12 s before [the cure for late checkers](where-the-time-goes-3.md#the-regression), and were not run after it.
-- At the full peak, one builder of transfers averaged 20 s a build in one run, nearly all in its client. It was not traced.
 - Validators' avoiding of stolen servers [showed no gain](where-the-time-goes-3.md#the-table) there.
+- On a whole state, transfers send [1.8 times the bytes of 0.5.0](second-half-of-a-slot.md), whose proposals carried the key list themselves.
+- `bench` [splits a build's time wrongly](hashing-on-idle-cores.md) while one builder runs several, which can happen with `pace = "flat"`.
+- With 30 racers on two-core servers, commits on a base that was already stale took 1 to 9 s to be refused. By the code each is hashed, proved and logged first. It was not traced.
 - At a load of 300 to 400, four Rust tests of clusters failed once, and passed later at a lower one: `idle_clients_that_have_waited_out_a_timeout_in_line_get_no_second_one`, `an_error_says_only_what_is_known`, and the `power_cuts` of holders and of followers, each with three needless errors. None was traced.
-- On a whole state, transfers are [5 to 18% slower than in 0.5.0](slot-of-0.6.0.md), and the servers send 343 MB more in a slot. By arithmetic those bytes are the key list of 0.87 MB, which 400 validators now fetch by its name and used to get with the proposal. That this also costs the time is a guess.
 - At 20 billion leaves one slot took 9.1 s, in which 54 validators [seem to have got no key list](apart-and-wide.md#where-the-time-goes-wide). It was not traced.
 - With only three servers for validators, one [took 110 of 134](apart-and-wide.md#where-the-time-goes-wide) and one none.
 - A returning zone [added 0.64 s](returning.md#on-a-quiet-machine) in one of three quiet runs, against a target of 0.5. In another, every slot of its absence was slow.
@@ -87,6 +88,5 @@ These were only read, or seen once.
 - A stopping voter that has itself lost the leader does not stay for one that is catching up.
 - A holder's drain does not have its twins read, and an archive's passes if no other archive answers.
 - A backup with a history can still be left half folded. A span that is lost between `found` and the first start is not noticed.
-- At a load of about 90, `holders::a_follower_joins_by_one_copy_…` once timed out as it caught up. It was not traced.
 - `found` lets a failure to tidy up hide the first error.
 - An archive whose deletions take 20 ms each fell 300 to 550 blocks behind a chain of 100 blocks a second, and was not ready meanwhile. So the script `archive-deletes-witnesses-as-it-folds` fails on a quick machine, though no witness is lost. A copy that waits for the archive passes.
