@@ -66,7 +66,7 @@ pub struct Drafting {
     pub(crate) base: Parent,
     pub(crate) trees: Vec<TreeState>,
     pub weight: Weight,
-    pub job: Background<Result<Arc<Draft>>>,
+    pub(crate) job: Background<Result<Arc<Draft>>>,
     /// `None` unless it is made from what another server sends.
     pub(crate) is_origin_silent: Option<watch::Receiver<bool>>,
     /// Set once the layer is waited for. Until then its second hashing may be left to other servers.
@@ -91,6 +91,12 @@ impl Drafting {
             made = self.job.wait() => made.ok(),
             Some(true) = OptionFuture::from(silence) => None,
         }
+    }
+
+    /// Waits until its making has ended, and lends that no priority.
+    pub async fn until_done(&self) {
+        self.is_wanted.send_replace(true);
+        drop(self.job.until_done().await);
     }
 
     /// The layer, if it is made soon and its origin does not fall silent first.

@@ -81,7 +81,7 @@ impl Inner {
         Some(link.runtime.clone().spawn(async move {
             // By then the peers will have run its publication.
             if let Some(drafting) = drafting {
-                let _ = drafting.job.until_done().await;
+                drafting.until_done().await;
             }
             let mut copies = 0;
             let request = Request::KeepProposal(id, publisher);

@@ -4,12 +4,13 @@ use crate::net::{Net, eventually};
 use crate::proofs::{new_store, written};
 use forkwood_store::peers::publication::Offer;
 use forkwood_store::peers::{Lane, Request, decode, encode};
-use forkwood_store::{Command, NoPeers, Store};
+use forkwood_store::{Command, NoPeers, Share, Store};
 use forkwood_trees::{AttemptId, Field, ServerId, TreeId, Write};
 use futures::FutureExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use tokio::sync::watch;
+use std::time::Duration;
+use tokio::{sync::watch, time::timeout};
 
 fn notes(count: u64) -> Write {
     Write::default().with(TreeId::NOTES, (0..count).map(Field::from_noise))
@@ -86,5 +87,26 @@ async fn the_slices_of_the_steps_are_asked_for_beside_their_offer() {
     is_open.send_replace(true);
     eventually("it has been run", async || other.stats().previews == 1).await;
     assert_eq!(*counts.lock(), [4]);
+    net.dissolve().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proposal_is_published_beside_a_frozen_server_when_no_other_seconds_it() {
+    let (stores, net) = ([(); 3].map(|()| new_store()), Net::default());
+    (1..).zip(&stores).for_each(|(id, (store, _))| net.join(ServerId(id), store));
+    *net.hook.lock() = Some(Arc::new(|peer, _| match peer {
+        ServerId(3) => std::future::pending().boxed(),
+        _ => async { Ok(()) }.boxed(),
+    }));
+    *net.tap.lock() = Some(Arc::new(|_, request, reply| match decode(request) {
+        Ok(Request::OwnLayer(_)) => encode(&0_u128),
+        _ => reply,
+    }));
+    let origin = &stores[0].0;
+    let mut builder = written(origin, notes(20)).await;
+    let proposal = origin.proposal(builder.seal().await.unwrap().id).await.unwrap();
+    let share = Share::default();
+    let published = timeout(Duration::from_secs(60), proposal.publish(&share)).await;
+    published.expect("it waits for the frozen server").unwrap();
     net.dissolve().await;
 }
