@@ -66,7 +66,7 @@ These were only read, or seen once.
 - At a load of 300 to 400, four Rust tests of clusters failed once, and passed later at a lower one: `idle_clients_that_have_waited_out_a_timeout_in_line_get_no_second_one`, `an_error_says_only_what_is_known`, and the `power_cuts` of holders and of followers, each with three needless errors. None was traced.
 - At 20 billion leaves one slot took 9.1 s, in which 54 validators [seem to have got no key list](apart-and-wide.md#where-the-time-goes-wide). It was not traced.
 - With only three servers for validators, one [took 110 of 134](apart-and-wide.md#where-the-time-goes-wide) and one none.
-- A returning zone [added 0.64 s](returning.md#on-a-quiet-machine) in one of three quiet runs, against a target of 0.5. In another, every slot of its absence was slow.
+- While `bench` still excused it, a returning zone [added 0.64 s](returning.md#on-a-quiet-machine) in one of three quiet runs, against a target of 0.5. In another, every slot of its absence was slow.
 - A break that ends just before 5 s, or one of over 3 s with `resume_ms` under 5 s, can [still lose a plain fork](bugs/returning-server-loses-a-fork.md) whose commit is waiting.
 - Idle servers once reported 137 to 250 MB of forks' memory in all, 35 s after the last slot.
 - Two volumes that were formatted in the same second can pass for one embedded store's directory.
@@ -81,6 +81,9 @@ These were only read, or seen once.
 - A draining server never `serves()`, so an election there can pass for being cut off. A `resume_ms` under 5 s can lose a fork early on a server that is catching up.
 - Switching between `expect_building` and `expect_no_building` can pile up tasks that keep connections warm.
 - An authority in `ca` that is not yet valid admits its certificates. It was seen.
+- **An archive can be ready while `verify` fails on it,** in about half of the tries, if its data directory is put back by 100 blocks and its history's `addresses.0` too. Emptying its twin at that moment lost no block in about 60 tries. Some runs logged that a block "does not follow" a later one, began a second span, and left the first damaged until a restart. By reading, the comparison in `roles/lasting.rs` is kept for 1 s, across a doubt that begins and ends within it.
+- A holder was twice ready with a damaged manifest, both times of an extent that seemed empty.
+- Commits of 3.8 MB that were not published take about a quarter longer than in f2ffe7c2, on a loaded machine. The second hashing is suspected.
 - A new archive was once ready almost at once, beside an only archive with one damaged block.
 - In an archive, two bodies of a block that an earlier release squashed can have equal lengths, and leave a wrong link that only `verify` finds.
 - The end of a long copy may cost a slower holder its extents.
