@@ -436,6 +436,20 @@ fn a_bad_workload_is_refused_with_its_file_line_and_key() {
     shell.fails("bench --set hold_share=2", &["hold_share"]);
 }
 
+/// One thread takes the signal, and the others answer on until that one has had a core. Where the
+/// kernel does not list them, this does not wait.
+fn freeze(pid: Pid) {
+    kill_process(pid, Signal::STOP).unwrap();
+    let runs = |thread: std::fs::DirEntry| {
+        let status = std::fs::read_to_string(thread.path().join("status"));
+        status.is_ok_and(|status| !status.contains("State:\tT"))
+    };
+    let threads = format!("/proc/{}/task", pid.as_raw_nonzero());
+    while std::fs::read_dir(&threads).into_iter().flatten().flatten().any(runs) {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_that_wait_for_a_frozen_server_and_fail_are_in_the_read_times() {
     let shell = shell();
@@ -457,7 +471,7 @@ async fn reads_that_wait_for_a_frozen_server_and_fail_are_in_the_read_times() {
         if matches!(answer, Answer::Roots(_)) {
             passes(1);
         } else if passes(2) {
-            kill_process(frozen, Signal::STOP).unwrap();
+            freeze(frozen);
         }
     });
     let options = Options { progress, tamper: Some(tamper), ..Options::default() };
