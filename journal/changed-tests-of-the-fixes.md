@@ -73,7 +73,7 @@ It ran at a load of 100 to 400. Beside the failures above and in the entries of 
 
 ## With the changes for speed
 
-A model that wrote none of these read their diffs. No limit, timing, load or seed of a fault test changed.
+A model that wrote none of these read their diffs. No limit, load or seed of a fault test changed.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -81,3 +81,4 @@ A model that wrote none of these read their diffs. No limit, timing, load or see
 | `cli/readiness.rs` | One lost its `should_panic`. Another's set-up is a helper, and damages the same byte | As strict |
 | `trail/streamed.rs`, two tests | They wait for the workers after each write, and are told that two cores are idle | Same assertions. They no longer have jobs under way while the next write runs |
 | `worker/late.rs` in `bench` | The model and three tests use the new rule | Same cases and limits |
+| `bench_runs::reads_that_wait_for_a_frozen_server_…` | It waits until every thread of the server [has stopped](bugs/frozen-server-answers-on.md) | As strict. The freeze now takes effect where the test meant it to |
