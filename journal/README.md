@@ -125,6 +125,7 @@ manual](../README.md#documentation) describes the product as it is today.
 | | [slot-after-the-stages](slot-after-the-stages.md) | Why the default slot on one machine got slower, and transfers quicker |
 | | [points-of-the-stages](points-of-the-stages.md) | Why the stages slowed the default, and what won half of that back |
 | | [slot-of-0.6.0](slot-of-0.6.0.md) | The release's slot on one machine, against 0.5.0 and the baseline |
+| | [slot-after-the-fixes](slot-after-the-fixes.md) | The same after the fixes and the later changes for speed, against f2ffe7c2 and 0.5.0 |
 | | [figures-of-0.5.0](figures-of-0.5.0.md) | What the manual measured before, and was not all measured again |
 | | [around-unwell-servers](around-unwell-servers.md) | How published blocks and holders' slices avoid slow and silent servers |
 | | [lazy-layers](lazy-layers.md) | How a new follower serves before it has the layers |

@@ -60,7 +60,8 @@ These were only read, or seen once.
 - Hashing behind a builder keeps about one more copy of its fork's hashes, which no budget is charged for.
 - A published block's origin checks late shares itself, three at once but any number in all. At the full peak, transfers without skew took up to 12 s before [the cure for late checkers](where-the-time-goes-3.md#the-regression), and were not run after it.
 - Validators' avoiding of stolen servers [showed no gain](where-the-time-goes-3.md#the-table) there.
-- On a whole state, transfers send [1.8 times the bytes of 0.5.0](second-half-of-a-slot.md), whose proposals carried the key list themselves.
+- On a whole state, transfers send [1.9 times the bytes of 0.5.0](slot-after-the-fixes.md), whose proposals carried the key list themselves.
+- Where all servers share their cores, a spread state's slot is [7 to 11% slower than f2ffe7c2's](slot-after-the-fixes.md).
 - `bench` [splits a build's time wrongly](hashing-on-idle-cores.md) while one builder runs several, which can happen with `pace = "flat"`.
 - With 30 racers on two-core servers, commits on a base that was already stale took 1 to 9 s to be refused. By the code each is hashed, proved and logged first. It was not traced.
 - At a load of 300 to 400, four Rust tests of clusters failed once, and passed later at a lower one: `idle_clients_that_have_waited_out_a_timeout_in_line_get_no_second_one`, `an_error_says_only_what_is_known`, and the `power_cuts` of holders and of followers, each with three needless errors. None was traced.
