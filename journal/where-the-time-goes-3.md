@@ -35,17 +35,17 @@ The smallest cluster that answers these is again the whole layout.
 | [2](results/peak-3-02.json) | Before | 8,000 skewed transfers, likewise | 10 | 0 | 2.1 / 3.2 | About 0.45 |
 | [3](results/peak-3-03.json) | After | As 1 | 6 | 5 | 8.6 / 13.2 | |
 | [4](results/peak-3-04.json) | After | As 2 | 15 | 1 | 2.3 / **8.0** | |
-| [5](../docs/results/network-failures.json) | After | The neighbours on the clock, with failures. 31 committed | 40 | 39 | 10.6 / 17.5 | |
+| [5](results/peak-3-05.json) | After | The neighbours on the clock, with failures. 31 committed | 40 | 39 | 10.6 / 17.5 | |
 | [6](results/peak-3-06.json) | After | Transfers without skew | 10 | 2 | 3.0 / **12.4** | |
 | 7 | After | 48,000 transfers. Stopped after four slots of 13 to 19 s, three of them warm-ups | | | | |
 | [8](results/peak-3-08.json), [9](results/peak-3-09.json) | Switches in turn | As 2 | 45; 40 | 0; 0 | 2.0 / 3.4; 2.0 / 7.1 | |
 | [10](results/peak-3-10.json) | Cured | As 1 | 6 | 5 | **6.7 / 9.7** | 2.9 |
 | [11](results/peak-3-11.json) | Cured, and validators avoid no stolen server | As 1 | 6 | 3 | 7.0 / 8.6 | |
-| [12](../docs/results/network-peak.json) | Cured | Default on the clock. 11 committed | 15 | **15** | 10.5 / 15.9 | About 2.9 |
+| [12](results/peak-3-12.json) | Cured | Default on the clock. 11 committed | 15 | **15** | 10.5 / 15.9 | About 2.9 |
 | [13](../docs/results/network-neighbours.json) | Cured | The neighbours on the clock. 6 committed | 8 | 6 | 7.6 / 9.6 | |
-| [14](../docs/results/network-transfers.json) | Cured | As 2 | 40 | 1 | **1.9 / 6.1** | About 0.45 |
+| [14](results/peak-3-14.json) | Cured | As 2 | 40 | 1 | **1.9 / 6.1** | About 0.45 |
 | [15](../docs/results/network-large.json) | Cured | 48,000, one after another, with 10 builders and a window that is not full | 3 | 1 | 7.5 / 8.4 | About 2.4 |
-| [16](../docs/results/network-fast.json) | Cured | 1,000 every 200 ms. 41 committed | 100 | **100** | 0.54 / 1.24, of those | About 0.08 |
+| [16](results/peak-3-16.json) | Cured | 1,000 every 200 ms. 41 committed | 100 | **100** | 0.54 / 1.24, of those | About 0.08 |
 
 **No target is met.** No run had a wrong answer, and all 15 histories pass the checker. A restart cut the audit of run 11 short, which fails that run. From run 6 on, each audit ran beside the next run.
 

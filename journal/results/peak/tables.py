@@ -5,7 +5,7 @@ DIR has a folder for each machine, named like its host: PREFIX and a number. Hol
 validators' servers, builders, the first generator and validators. Each has the files of sample.py, and ping.py's lines
 as pings-new or pings-old. The first generator's also has RUN.json and RUN.finishes, from bench."""
 import sys, json, glob, os, bisect, statistics as st, collections as co, itertools as it
-D, RUN = sys.argv[1:3]; H, V, F, B = 117, 5, 27, 30; GEN = H + V + F + B; P = os.environ.get('PREFIX', 'host')
+D, RUN = sys.argv[1:3]; H, V, F, B = map(int, os.environ.get('LAYOUT', '117 5 27 30').split()); GEN = H + V + F + B; P = os.environ.get('PREFIX', 'host')
 def q(v, p): v = sorted(v); return v[max(0, -(-len(v) * p // 100) - 1)] if v else 0
 mean = lambda v: st.fmean(v) if v else 0
 r = json.load(open(f'{D}/{P}{GEN}/{RUN}.json')); fin = [json.loads(l) for l in open(f'{D}/{P}{GEN}/{RUN}.finishes')]
@@ -38,7 +38,11 @@ for d in glob.glob(f'{D}/{P}*'):
     i = int(d.rsplit(P, 1)[1])
     try: rows = [list(map(int, l.split())) for l in open(d + '/samples')]; m = json.load(open(d + '/machine')); ps = [json.loads(l) for l in open(d + '/pings-' + RUN.split('-')[0])]
     except Exception: continue
-    rows = [x for x in rows if len(x) == len(COLS) + 1]; cols = [list(it.accumulate(c)) for c in zip(*rows)]
+    rows = [x for x in rows if len(x) == len(COLS) + 1]; t = 0
+    for j, x in enumerate(rows):  # A sampler that starts again begins with totals.
+        if j and x[0] > 1e12: rows[j] = x = [x[0] - t] + [0] * len(COLS)
+        t += x[0]
+    cols = [list(it.accumulate(c)) for c in zip(*rows)]
     off = next((p['offset'] for p in ps if p['to'] == f'{P}{GEN}'), 0)
     m['rtt'] = [x for p in ps if p['to'] != f'{P}{GEN}' for x in p['rtt'][1:]]
     N[i] = dict(m, t=[t + off for t in cols[0]], c=cols[1:])
@@ -70,7 +74,7 @@ for i in R['vservers']:
     fs = [f for f in fin if f['kind'] == 'validation' and f['server'] == i - H + 1]
     print(f' vserver {i - H + 1} validators={len(fs) / len(S):.1f} last={sum(f["server"] == i - H + 1 for f in lasts["validation"])}', *(f'{mean([f["split"][k] for f in fs]):.0f}' for k in ('total_ms', 'network_ms', 'to_leave_ms', 'in_flight_ms')), show(i, 'validate'))
 nv = len(R['validators']); c = co.Counter(f['client'] for f in lasts['validation'])
-if nv and 'neighbours' not in RUN:
+if nv and not r['workload']['bulk_forks'] and nb == B:
     mach = lambda cl: R['validators'][cl % nv]; bad = [cl for cl, _ in c.most_common(40)]
     for name, cls in (('most often last', bad), ('the rest', set(range(400)) - set(bad))):
         print(' validators', name, *(f'{k} {mean([U["validate"][mach(cl)][k] for cl in cls]):.1f}' for k in ('busy', 'steal')), 'rtt', round(mean([q(N[mach(cl)]['rtt'], 50) for cl in cls]), 2), 'sharing', mean([cl >= nv or cl + nv < 400 for cl in cls]))
