@@ -6,6 +6,7 @@ The README's known issues have the bugs that testers showed, and each has a file
 
 Each was shown on real processes. None loses data or gives a wrong answer.
 
+- [Validators that race to commit take seconds to be refused, and stall their server](bugs/racers-each-hash-the-layer.md)
 - [A late mirror with a flipped bit in an old header retries for ever](bugs/late-mirror-never-mends-old-header.md)
 - [While any one voter is dead, a late mirror never turns to the archive](bugs/late-mirror-waits-for-dead-voter.md)
 - [`forkwood mirror` drops an archive's `via`, so a late mirror cannot catch up](bugs/mirror-drops-archives-via.md)
@@ -63,7 +64,8 @@ These were only read, or seen once.
 - On a whole state, transfers send [1.9 times the bytes of 0.5.0](slot-after-the-fixes.md), whose proposals carried the key list themselves.
 - Where all servers share their cores, a spread state's slot is [7 to 11% slower than f2ffe7c2's](slot-after-the-fixes.md).
 - `bench` [splits a build's time wrongly](hashing-on-idle-cores.md) while one builder runs several, which can happen with `pace = "flat"`.
-- With 30 racers on two-core servers, commits on a base that was already stale took 1 to 9 s to be refused. By the code each is hashed, proved and logged first. It was not traced.
+- With transfers at [the full peak](where-the-time-goes-4.md), 15 of 40 blocks took 0.9 to 1.8 s to their quorum, where 18 took under 0.45. After a zone's return, the chain was still late 40 s later. Neither was traced.
+- At a start of all servers, a follower can log "no voter has yet confirmed who is revoked", with needless advice to edit `members`.
 - At a load of 300 to 400, four Rust tests of clusters failed once, and passed later at a lower one: `idle_clients_that_have_waited_out_a_timeout_in_line_get_no_second_one`, `an_error_says_only_what_is_known`, and the `power_cuts` of holders and of followers, each with three needless errors. None was traced.
 - At 20 billion leaves one slot took 9.1 s, in which 54 validators [seem to have got no key list](apart-and-wide.md#where-the-time-goes-wide). It was not traced.
 - With only three servers for validators, one [took 110 of 134](apart-and-wide.md#where-the-time-goes-wide) and one none.

@@ -178,7 +178,7 @@ Slots 20 and 27 were missed with nothing down. Run 6 missed 16 with no fault at 
 
 **What makes the slots long is no fault, but the racing commits.** It shows from the first slot of the warm-up. The proposer's commit takes 27 ms. The 29 that lose to it take seconds to be refused as `stale_base`. All commits together took **3.7 s at the median and up to 16.2,** where [the third run](results/peak-3-05.json) had 0.75 and 6.8, and [the second](results/peak-2-neighbours.json) 0.9 and 3.8.
 Meanwhile one validators' server is 80 to 90% busy for 10 s, most of it in its bulk threads. It can fork the block only 2 s after the commit, and its 20 to 40 validators wait for a core and take 7 to 19 s. The last votes add 3.3 s to the mean slot, against 0.7 in run 6, and a server's memory reached 7.2 GB.
-**The cause was not traced.** We suspect that each racer's fork is now hashed for its commit, and that this goes on when its base is no longer the tip. The bulk writers were not switched off, so they are not ruled out. The rehearsal, on `883fae50`, showed it too.
+**The cause was not traced.** We suspect that each racer's fork is now hashed for its commit, and that this goes on when its base is no longer the tip. The bulk writers were not switched off, so they are not ruled out. The rehearsal, on `883fae50`, showed it too. [A later reading](bugs/racers-each-hash-the-layer.md) found a likely cause.
 
 ## Crashes, hangs, refusals and wrong answers
 
